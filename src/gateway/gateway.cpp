@@ -18,6 +18,8 @@ namespace {
 /// After a refusal for the hold time, requests are refused until that time has fallen to this share
 /// of its limit. Otherwise each start of a held request would let several bodies be parsed.
 constexpr double kResumeShare = 0.75;
+/// Fewer running requests of a model are not the cause of a lack of CPU time.
+constexpr std::size_t kMinPacedRequestCount = 32;
 
 std::nullptr_t send_error(const http::RequestError& error, const std::string& request_id,
                           http::Responder& responder) {
@@ -257,7 +259,8 @@ class FleetGateway final : public Gateway {
     const bool is_starved =
         (count_requests() > 0 && relay_monitor_.probe_threads(now)) || starvation_.is_starved();
     for (Context& context : models_.get_contexts()) {
-      if (is_starved || context.decode_pool.are_most_starved()) {
+      if ((is_starved || context.decode_pool.are_most_starved()) &&
+          context.requests.size() - context.held_requests.size() >= kMinPacedRequestCount) {
         context.admission.record_starvation(now, timeouts::kGatewayTickInterval);
       }
       check_context(context, has_quorum);

@@ -12,6 +12,8 @@ using Seconds = std::chrono::duration<double>;
 
 /// First tokens per second that a router assumes while it has measured fewer.
 constexpr double kMinThroughput = 16;
+/// The same while starts are paced, when the measured throughput is the capacity.
+constexpr double kMinPacedThroughput = 4;
 constexpr std::size_t kOverduePrefillsPerDevice = 2;
 /// The peak throughput decays with this time constant.
 constexpr Seconds kPeakHorizon{10};
@@ -71,8 +73,12 @@ void AdmissionController::record_starvation(TimePoint now, Duration interval) {
   if (now <= burst_end_) burst_end_ = std::max(burst_end_, now + get_max_queue_wait());
 }
 
+bool AdmissionController::is_pacing(TimePoint now) const {
+  return starvation_.get_value(now) > kMaxStarvationTime.count();
+}
+
 bool AdmissionController::try_start_request(TimePoint now) {
-  if (starvation_.get_value(now) <= kMaxStarvationTime.count()) return true;
+  if (!is_pacing(now)) return true;
   if (now < next_start_time_) return false;
   const double factor =
       now - starvation_.time > kPacingInterval ? kRecoveryRateFactor : kStarvedRateFactor;
@@ -104,8 +110,9 @@ std::size_t AdmissionController::estimate_overdue_count(Duration excess_lateness
 }
 
 Duration AdmissionController::estimate_hold_time(TimePoint now, std::size_t held_count) const {
+  const double min_throughput = is_pacing(now) ? kMinPacedThroughput : kMinThroughput;
   return estimate_time(static_cast<double>(held_count),
-                       Seconds(1) / std::max(throughput_.get_value(now), kMinThroughput));
+                       Seconds(1) / std::max(throughput_.get_value(now), min_throughput));
 }
 
 // A queue of one request is no overload, however long its prefill takes.

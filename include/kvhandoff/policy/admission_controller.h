@@ -96,6 +96,7 @@ class AdmissionController {
   [[nodiscard]] std::size_t estimate_overdue_count(Duration excess_lateness) const;
 
   [[nodiscard]] Duration get_max_queue_wait() const;
+  [[nodiscard]] bool is_pacing(TimePoint now) const;
 
   AdmissionOptions options_;
   /// A moving average over the admitted requests.

@@ -1,14 +1,21 @@
 // What a gateway starts and refuses while it or its decode instances lack CPU time.
 #include "agent/timeouts.h"
-#include "unit/gateway/scripted_fleet.h"
+#include "unit/gateway/failover_fixture.h"
 
 namespace kvhandoff::gateway {
 namespace {
 
 using testing::HasSubstr;
 
-class Overload : public ScriptedFleet {
+class Overload : public FailoverFixture {
  protected:
+  void start_responses(int count) {
+    for (int index = 0; index < count; ++index) {
+      start_request();
+      report_first_token(get_decode_call());
+    }
+    world_.run_for(10s);
+  }
   /// Sends 10 requests at once and cancels them. Returns how many had reached a decode instance.
   std::size_t count_started_requests() {
     const std::size_t old_count = decode_calls_.size();
@@ -34,6 +41,7 @@ class Overload : public ScriptedFleet {
   /// Sends requests until one is refused, because too many are held.
   void fill_queue() {
     start_fleet(0, 1);
+    start_responses(32);
     starve_decode_instance(0);
     while (start_request().get_response().status == 0) ASSERT_LT(exchanges_.size(), 100);
   }
@@ -41,6 +49,7 @@ class Overload : public ScriptedFleet {
 
 TEST_F(Overload, StarvedGatewayPacesNewRequestsAndAPausedOneDoesNot) {
   start_fleet(0, 1);
+  start_responses(32);
   starve_process(gateway_process_, 2s, 2s);
   EXPECT_EQ(count_started_requests(), 10);
   starve_process(gateway_process_, 40ms, 2s);
@@ -53,19 +62,27 @@ TEST_F(Overload, StarvedRelayThreadPacesNewRequests) {
   simulation::Process& relay_process = world_.start_process("gateway");
   relay_threads_ = {&relay_process};
   start_fleet(0, 1);
-  start_request();
+  start_responses(32);
   starve_process(relay_process, 40ms, 2s);
   EXPECT_EQ(count_started_requests(), 1);
 }
 
 TEST_F(Overload, NewRequestsArePacedOnlyWhileMostLiveDecodeInstancesAreStarved) {
   start_fleet(0, 3);
+  start_responses(32);
   starve_decode_instance(0);
   EXPECT_EQ(count_started_requests(), 10);
   starve_decode_instance(1);
   EXPECT_EQ(count_started_requests(), 1);
   decoders_[1].process.kill();
   world_.run_for(4s);
+  EXPECT_EQ(count_started_requests(), 10);
+}
+
+TEST_F(Overload, FewRunningRequestsAreNotTheCauseOfStarvation) {
+  start_fleet(0, 1);
+  start_responses(31);
+  starve_decode_instance(0);
   EXPECT_EQ(count_started_requests(), 10);
 }
 
@@ -88,12 +105,12 @@ TEST_F(Overload, RefusalAtTheHeaderIsLikeAnyOther) {
 TEST_F(Overload, RefusalsEndWhenAQuarterOfTheQueueHasGone) {
   fill_queue();
   const auto cancel_held_requests = [this](std::ptrdiff_t count) {
-    exchanges_.erase(exchanges_.begin() + 10, exchanges_.begin() + 10 + count);
+    exchanges_.erase(exchanges_.begin() + 35, exchanges_.begin() + 35 + count);
     world_.run_for(timeouts::kGatewayTickInterval);
   };
-  cancel_held_requests(5);
+  cancel_held_requests(2);
   EXPECT_EQ(start_request().get_response().status, 429);
-  cancel_held_requests(10);
+  cancel_held_requests(3);
   EXPECT_EQ(start_request().get_response().status, 0);
 }
 

@@ -7,6 +7,7 @@
 #include "agent/decode_capacity.h"
 #include "agent/schedule_forecast.h"
 #include "agent/step_meter.h"
+#include "agent/timeouts.h"
 #include "kvhandoff/agent/decode_agent.h"
 #include "kvhandoff/policy/fallback_scheduler.h"
 #include "library/net/silence_timer.h"
@@ -226,7 +227,7 @@ class DecodeCore final : public AgentCore {
   StepMeter step_meter_;
   /// Measures how long the engine has had work without finishing any.
   net::SilenceTimer progress_timer_;
-  net::StarvationDetector starvation_;
+  net::StarvationDetector starvation_{timeouts::kMaxAgentDelay};
   bool is_stalled_ = false;
 
   /// The cumulative fields of `proto::AgentMessage::Load`, and when the first was updated.

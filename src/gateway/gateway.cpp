@@ -259,10 +259,10 @@ class FleetGateway final : public Gateway {
     const bool is_starved =
         (count_requests() > 0 && relay_monitor_.probe_threads(now)) || starvation_.is_starved();
     for (Context& context : models_.get_contexts()) {
-      if ((is_starved || context.decode_pool.are_most_starved()) &&
-          context.requests.size() - context.held_requests.size() >= kMinPacedRequestCount) {
-        context.admission.record_starvation(now, timeouts::kGatewayTickInterval);
-      }
+      const std::size_t running_count = context.requests.size() - context.held_requests.size();
+      context.admission.update_starvation(
+          now, running_count >= kMinPacedRequestCount &&
+                   (is_starved || context.decode_pool.are_most_starved()));
       check_context(context, has_quorum);
     }
     if (!find_excessive_hold_time(now, kResumeShare)) excessive_hold_time_ = Duration::zero();
@@ -295,7 +295,7 @@ class FleetGateway final : public Gateway {
   ModelTable models_;
   SharedState& shared_ = models_.get_shared_state();
   RelayMonitor relay_monitor_;
-  net::StarvationDetector starvation_;
+  net::StarvationDetector starvation_{timeouts::kMaxGatewayDelay};
   CorsPolicy cors_policy_;
   net::PeriodicTimer tick_timer_;
   std::uint64_t tick_index_ = 0;

@@ -26,7 +26,7 @@ class RelayMonitor {
     /// How long the task has waited, or the maximum until it runs.
     std::shared_ptr<std::atomic<Duration>> delay = std::make_shared<std::atomic<Duration>>();
     TimePoint start_time{};
-    net::StarvationDetector starvation{};
+    net::StarvationDetector starvation{timeouts::kMaxGatewayDelay};
   };
 
   [[nodiscard]] bool is_running(const Runtime* relay_thread, TimePoint now) const;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <stdexcept>
+#include <utility>
 
 #include "kvhandoff/policy/work_model.h"
 
@@ -29,11 +30,11 @@ constexpr double kMinRefusalCount = 2;
 constexpr int kLongPrefillFactor = 2;
 /// Starts are paced while the recent starvation exceeds this, so a pause or a burst paces none.
 constexpr Seconds kMaxStarvationTime{0.5};
-/// The start rate as a multiple of the throughput, within `kPacingInterval` of a starvation and
-/// later. A start may be that late without lowering the rate.
+/// The paced start rate as a multiple of the throughput, during a starvation and in between.
 constexpr double kStarvedRateFactor = 0.5;
 constexpr double kRecoveryRateFactor = 1.5;
-constexpr Duration kPacingInterval = std::chrono::milliseconds(50);
+/// A paced start may be this late without lowering the rate.
+constexpr Duration kMaxStartDelay = std::chrono::milliseconds(50);
 
 AdmissionController::AdmissionController(const AdmissionOptions& options) : options_(options) {
   for (const Duration duration : {options.max_queue_wait, options.lateness_tolerance}) {
@@ -67,10 +68,12 @@ void AdmissionController::record_progress(Duration lateness) {
   if (lateness <= options_.lateness_tolerance) on_time_count_ += 2;
 }
 
-void AdmissionController::record_starvation(TimePoint now, Duration interval) {
-  starvation_.add_event(now, Seconds(interval).count());
+void AdmissionController::update_starvation(TimePoint now, bool is_starved) {
+  const bool goes_on = std::exchange(is_starved_, is_starved) && is_starved;
+  const Seconds time = std::min<Seconds>(now - starvation_.time, kMaxStarvationTime);
+  starvation_.add_event(now, goes_on ? time.count() : 0);
   // The overload goes on, so a queue that grows again is no new burst.
-  if (now <= burst_end_) burst_end_ = std::max(burst_end_, now + get_max_queue_wait());
+  if (goes_on && now <= burst_end_) burst_end_ = std::max(burst_end_, now + get_max_queue_wait());
 }
 
 bool AdmissionController::is_pacing(TimePoint now) const {
@@ -80,9 +83,8 @@ bool AdmissionController::is_pacing(TimePoint now) const {
 bool AdmissionController::try_start_request(TimePoint now) {
   if (!is_pacing(now)) return true;
   if (now < next_start_time_) return false;
-  const double factor =
-      now - starvation_.time > kPacingInterval ? kRecoveryRateFactor : kStarvedRateFactor;
-  next_start_time_ = std::max(next_start_time_, now - kPacingInterval) +
+  const double factor = is_starved_ ? kStarvedRateFactor : kRecoveryRateFactor;
+  next_start_time_ = std::max(next_start_time_, now - kMaxStartDelay) +
                      estimate_time(1 / factor, estimate_hold_time(now, 1));
   return true;
 }

@@ -46,9 +46,9 @@ class AdmissionController {
   /// Call it at most once for a request, when its prefill has run for `kProgressTime`. `lateness`
   /// is that of its expected end. So a long prompt raises the device limit before its first token.
   void record_progress(Duration lateness);
-  /// Call it at each `interval`, of at most 50 ms, while the router or most decode instances lack
-  /// CPU time. A stream needs that time until its end, so late first tokens would show it too late.
-  void record_starvation(TimePoint now, Duration interval);
+  /// Call it several times a second, with whether the router or most decode instances lack CPU
+  /// time. A stream needs that time until its end, so late first tokens would show it too late.
+  void update_starvation(TimePoint now, bool is_starved);
   /// Returns whether a request may start, and counts it if so. While starvation is frequent, starts
   /// are paced: below the recent throughput during a starvation, and above it in between.
   [[nodiscard]] bool try_start_request(TimePoint now);
@@ -112,8 +112,9 @@ class AdmissionController {
   Duration base_lateness_{};
   Duration median_lateness_{};
   std::size_t on_time_count_ = 0;
-  /// In seconds. Its `time` is that of the latest starvation.
+  /// The seconds of recent starvation, and whether it goes on.
   Rate starvation_{std::chrono::seconds(2)};
+  bool is_starved_ = false;
   TimePoint next_start_time_ = TimePoint::min();
   /// Since when, and until when, predicted waits have been long.
   std::optional<TimePoint> burst_start_;

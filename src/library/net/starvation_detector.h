@@ -10,18 +10,19 @@ namespace kvhandoff::net {
 /// journal/throughput-limit.md.
 class StarvationDetector {
  public:
-  static constexpr Duration kMaxDelay = std::chrono::milliseconds(10);
+  explicit StarvationDetector(Duration max_delay) : max_delay_(max_delay) {}
 
   void add_sample(Duration delay) {
-    score_ = std::clamp(score_ + (delay > kMaxDelay ? kLateWeight : -1), 0, kMaxScore);
+    score_ = std::clamp(score_ + (delay > max_delay_ ? 1 : -1), 0, kMaxScore);
   }
   [[nodiscard]] bool is_starved() const { return 2 * score_ > kMaxScore; }
 
  private:
-  /// The score rises while over a quarter of the samples are late, and three in a row suffice.
-  static constexpr int kLateWeight = 3;
-  static constexpr int kMaxScore = 4 * kLateWeight;
+  static constexpr int kMaxScore = 5;
 
+  Duration max_delay_;
+  /// The late samples minus the others, within its bounds. So the median delay decides, which a few
+  /// long tasks do not raise.
   int score_ = 0;
 };
 

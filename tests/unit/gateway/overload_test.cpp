@@ -52,10 +52,12 @@ TEST_F(Overload, StarvedGatewayPacesNewRequestsAndAPausedOneDoesNot) {
   start_responses(32);
   starve_process(gateway_process_, 2s, 2s);
   EXPECT_EQ(count_started_requests(), 10);
-  starve_process(gateway_process_, 40ms, 2s);
-  EXPECT_EQ(count_started_requests(), 1);
-  world_.run_for(3s);
-  EXPECT_EQ(count_started_requests(), 10);
+  for (const Duration pause_time : {50ms, 250ms}) {
+    starve_process(gateway_process_, pause_time, 2s);
+    EXPECT_EQ(count_started_requests(), 1);
+    world_.run_for(3s);
+    EXPECT_EQ(count_started_requests(), 10);
+  }
 }
 
 TEST_F(Overload, StarvedRelayThreadPacesNewRequests) {
@@ -63,7 +65,7 @@ TEST_F(Overload, StarvedRelayThreadPacesNewRequests) {
   relay_threads_ = {&relay_process};
   start_fleet(0, 1);
   start_responses(32);
-  starve_process(relay_process, 40ms, 2s);
+  starve_process(relay_process, 100ms, 2s);
   EXPECT_EQ(count_started_requests(), 1);
 }
 

@@ -35,7 +35,7 @@ int count_starts(AdmissionController& controller, TimePoint& now, Duration durat
   int start_count = 0;
   for (const TimePoint end = now + duration; now < end; now += 25ms) {
     for (int index = 0; index < 5; ++index) controller.record_first_token(now);
-    if (is_starved) controller.record_starvation(now, 25ms);
+    controller.update_starvation(now, is_starved);
     for (int index = 0; index < 25 && controller.try_start_request(now); ++index) ++start_count;
   }
   return start_count;
@@ -57,7 +57,7 @@ TEST(AdmissionController, StarvationGivesAnOverloadNoSecondBurst) {
   AdmissionController controller({.max_queue_wait = 1s});
   for (Duration time{}; time < 8s; time += 25ms) {
     controller.record_first_token(kStart + time);
-    controller.record_starvation(kStart + time, 25ms);
+    controller.update_starvation(kStart + time, true);
     std::ignore = controller.update_wait_limit(kStart + time, 0s);
     std::ignore = controller.update_wait_limit(kStart + time, time < 4s ? 1100ms : 400ms);
   }

@@ -14,6 +14,7 @@
 #include <vector>
 
 #include "backends/fake/tokenizer.h"
+#include "http/prefetch.h"
 #include "tools/bench/statistics.h"
 
 namespace kvhandoff::bench {
@@ -64,13 +65,24 @@ class ResponseParser::Impl {
   }
 
   bool consume_bytes(std::string_view bytes, double now_ms) {
-    unparsed_bytes_ += bytes;
+    kvhandoff::http::prefetch_memory(this, sizeof(*this));
+    kvhandoff::http::prefetch_memory(&response_, sizeof(response_));
+    __builtin_prefetch(gaps_ms_.data() + gaps_ms_.size());
+    // All streams share these two buffers, which so stay in the CPU's cache.
+    thread_local std::string input;
+    thread_local std::string shared_body;
+    std::string& body = parser_.get().body();
+    const bool uses_shared_body = response_.status == 200 && body.empty();
+    if (uses_shared_body) body.swap(shared_body);
+    std::string_view rest = input.assign(unparsed_bytes_).append(bytes);
     boost::beast::error_code error;
-    while (!error && !unparsed_bytes_.empty() && !parser_.is_done()) {
-      unparsed_bytes_.erase(0, parser_.put(boost::asio::buffer(unparsed_bytes_), error));
+    while (!error && !rest.empty() && !parser_.is_done()) {
+      rest.remove_prefix(parser_.put(boost::asio::buffer(rest), error));
     }
+    std::string(rest).swap(unparsed_bytes_);
     if (response_.status == 0 && parser_.is_header_done()) read_header();
     if (response_.status == 200) consume_event_lines(now_ms);
+    if (uses_shared_body && body.empty()) body.swap(shared_body);
     if (error && error != http::error::need_more) {
       set_error("malformed HTTP response: " + error.message());
     } else if (parser_.get().body().size() > kMaxBufferedBytes) {

@@ -4,7 +4,9 @@ summarize_run.py --record record --boundaries-s 630 690 820 840 -- machines/*
 """
 
 import argparse
+import gc
 import json
+from bisect import bisect_right
 from collections import Counter, defaultdict
 from collections.abc import Iterable
 from itertools import accumulate, pairwise
@@ -50,10 +52,17 @@ def count_peak_streams(requests: list[Line], start_ms: float, end_ms: float) -> 
     return max((count for (time_ms, _), count in counts if start_ms <= time_ms < end_ms), default=0)
 
 
-def compute_gap_p99_ms(gap_lines: Iterable[Line]) -> float:
-    counts: Counter[float] = Counter()
-    for line in gap_lines:
-        counts.update(dict(line["buckets"]))
+def count_gaps(path: Path, boundaries_s: list[float]) -> dict[int, Counter[float]]:
+    """The histogram of each period, by the index of the boundary that ends it."""
+    histograms: dict[int, Counter[float]] = defaultdict(Counter)
+    for line in read_lines(path):
+        counts = histograms[bisect_right(boundaries_s, line["time_ms"] / 1000)]
+        for gap_ms, count in line["buckets"]:
+            counts[gap_ms] += count
+    return histograms
+
+
+def compute_gap_p99_ms(counts: Counter[float]) -> float:
     remaining_count = counts.total() * 0.99
     for gap_ms in sorted(counts):
         remaining_count -= counts[gap_ms]
@@ -91,7 +100,7 @@ def print_machines(machines: list[list[Line]], start_unix_ms: float, end_unix_ms
         figures = (
             f"{key} {sum(values) / len(values):.2f} ({values[-1]:.2f})"
             for key, values in columns.items()
-            if values[-1] >= 0.005
+            if values[-1] >= 0.005 and not key.startswith("lo.")
         )
         print(f"  {len(rates)} {kind} machines, mean (max): {', '.join(figures)}")
 
@@ -102,16 +111,15 @@ def main() -> None:
     parser.add_argument("--boundaries-s", type=float, nargs="+", required=True)
     parser.add_argument("machine_directories", type=Path, nargs="+")
     options = parser.parse_args()
+    gc.disable()
     run = json.loads((options.record / "run.json").read_text())
-    requests = read_lines(options.record / "requests.jsonl")
-    gap_lines = read_lines(options.record / "token_gaps.jsonl")
-    machines = [read_lines(path / "machine.jsonl") for path in options.machine_directories]
+    requests = list(read_lines(options.record / "requests.jsonl"))
+    gap_histograms = count_gaps(options.record / "token_gaps.jsonl", options.boundaries_s)
+    machines = [list(read_lines(path / "machine.jsonl")) for path in options.machine_directories]
     print("Quantiles are p50/p90/p99/max.")
-    for start_s, end_s in pairwise(options.boundaries_s):
+    for end_index, (start_s, end_s) in enumerate(pairwise(options.boundaries_s), 1):
         start_ms, end_ms = start_s * 1000, end_s * 1000
-        gap_ms = compute_gap_p99_ms(
-            line for line in gap_lines if start_ms <= line["time_ms"] < end_ms
-        )
+        gap_ms = compute_gap_p99_ms(gap_histograms[end_index])
         stream_count = count_peak_streams(requests, start_ms, end_ms)
         print(f"{start_s:.0f} to {end_s:.0f} s: {stream_count} streams, gap p99 {gap_ms:.0f} ms")
         print_requests(

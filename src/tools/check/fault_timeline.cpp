@@ -25,14 +25,14 @@ bool is_ended_by_restart(const FaultRecord& fault) {
 /// Whether the imported restart `fault` is listed just after the start of a process that outlived
 /// it. `next_start` then follows another fault.
 bool is_listed_late(const TimedFault& fault, const EventRecord& next_start,
-                    const std::vector<EventRecord>& events) {
+                    const std::vector<const EventRecord*>& node_events) {
   if (!is_imported(fault) || !is_forced_restart(fault.action)) return false;
   bool has_started = false;
   bool has_survived = false;
-  for (const EventRecord& event : events) {
-    if (event.node != next_start.node || event.time_ms >= next_start.time_ms) continue;
-    has_started |= event.event == "node_start" && event.time_ms > fault.start_ms - kListingErrorMs;
-    has_survived |= get_possible_interval(event).begin_ms > fault.start_ms + kListingErrorMs;
+  for (const EventRecord* event : node_events) {
+    if (event->time_ms >= next_start.time_ms) continue;
+    has_started |= event->event == "node_start" && event->time_ms > fault.start_ms - kListingErrorMs;
+    has_survived |= get_possible_interval(*event).begin_ms > fault.start_ms + kListingErrorMs;
   }
   return has_started && has_survived;
 }
@@ -59,16 +59,17 @@ std::string_view get_pod_name(std::string_view node) {
   return node.starts_with(kPodPrefix) ? node.substr(0, node.find('/', kPodPrefix.size())) : "";
 }
 
-FaultTimeline::FaultTimeline(const Record& record)
-    : settings_(record.run.settings), events_(record.events) {
+FaultTimeline::FaultTimeline(const Record& record) : settings_(record.run.settings) {
   std::vector<const EventRecord*> node_starts;
+  EventsByNode events_by_node;
   for (const EventRecord& event : record.events) {
+    events_by_node[event.node].push_back(&event);
     if (event.event == "node_start") node_starts.push_back(&event);
   }
   for (const FaultRecord& fault : record.faults) {
     if (fault.action == "heal") continue;
     for (const FaultRecord& part : split_fault(fault, node_starts)) {
-      faults_.push_back(compute_intervals(part, node_starts));
+      faults_.push_back(compute_intervals(part, node_starts, events_by_node));
     }
   }
 }
@@ -112,7 +113,7 @@ double FaultTimeline::find_restart_ms(const TimedFault& fault,
 // The recorded end is when the launcher acted. New processes start later than that after a drain,
 // and earlier if the end of another fault restarts them.
 TimedFault FaultTimeline::compute_intervals(
-    const FaultRecord& record, const std::vector<const EventRecord*>& node_starts) const {
+    const FaultRecord& record, const std::vector<const EventRecord*>& node_starts, const EventsByNode& events_by_node) const {
   TimedFault fault{record, {record.start_ms, record.end_ms.value_or(kForever)}};
   Interval certain{fault.applied_ms, fault.possible.end_ms - kUndoMs};
   // The launcher's timer starts during the injection, but `end_ms` counts from its return.
@@ -121,7 +122,7 @@ TimedFault FaultTimeline::compute_intervals(
   std::set<std::string_view> restarted_nodes;
   for (const EventRecord* start : node_starts) {
     if (start->time_ms < fault.start_ms || !affects_node(fault, start->node) ||
-        !restarted_nodes.insert(start->node).second || is_listed_late(fault, *start, events_)) {
+        !restarted_nodes.insert(start->node).second || is_listed_late(fault, *start, events_by_node.at(start->node))) {
       continue;
     }
     if (ends_process) fault.possible.end_ms = std::max(fault.possible.end_ms, start->time_ms);

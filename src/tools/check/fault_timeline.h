@@ -4,6 +4,7 @@
 #include <functional>
 #include <initializer_list>
 #include <limits>
+#include <unordered_map>
 
 #include "tools/check/record.h"
 
@@ -78,6 +79,8 @@ class FaultTimeline {
   [[nodiscard]] bool has_tracker_majority(Interval interval) const;
 
  private:
+  using EventsByNode = std::unordered_map<std::string_view, std::vector<const EventRecord*>>;
+
   /// Each pod or other node of a host or of "all" can restart by itself, and so gets its own fault.
   [[nodiscard]] std::vector<FaultRecord> split_fault(
       const FaultRecord& record, const std::vector<const EventRecord*>& node_starts) const;
@@ -85,10 +88,9 @@ class FaultTimeline {
   [[nodiscard]] double find_restart_ms(const TimedFault& fault,
                                        const std::vector<const EventRecord*>& node_starts) const;
   [[nodiscard]] TimedFault compute_intervals(
-      const FaultRecord& record, const std::vector<const EventRecord*>& node_starts) const;
+      const FaultRecord& record, const std::vector<const EventRecord*>& node_starts, const EventsByNode& events_by_node) const;
 
   const RunSettings& settings_;
-  const std::vector<EventRecord>& events_;
   std::vector<TimedFault> faults_;
 };
 

@@ -30,6 +30,17 @@ FAULT_SIGNALS = (signal.SIGKILL, signal.SIGKILL, signal.SIGSTOP, signal.SIGSTOP)
 NAMESPACE_SETUP = (
     'ip link set lo up && echo 1024 65535 > /proc/sys/net/ipv4/ip_local_port_range && exec "$@"'
 )
+# The first tracker gets a group id, by which nftables finds the packets that it receives.
+LIMITED_GROUP_ID = 4711
+LINK_SETUP = """
+nft 'add table ip limit_link
+     add chain ip limit_link output {{ type filter hook output priority 0; }}
+     add rule ip limit_link output meta skgid {group_id} ct mark set 1 accept
+     add rule ip limit_link output ct mark 1 meta priority set 1:1'
+tc qdisc add dev lo root handle 1: htb
+tc class add dev lo parent 1: classid 1:1 htb rate {mbit_s}mbit burst 128k quantum 65536
+tc qdisc add dev lo parent 1:1 pfifo limit 10000
+"""
 
 
 def read_cpu_seconds(process):
@@ -83,6 +94,9 @@ class Fleet:
                 stdout=output,
                 stderr=output if name.startswith("tracker") else None,
                 env=self.environment,
+                group=LIMITED_GROUP_ID
+                if name == "tracker-0" and self.options.link_mbit_s
+                else None,
             )
         self.exit_stack.callback(process.wait)
         self.exit_stack.callback(process.kill)
@@ -198,6 +212,9 @@ def measure_fleet(fleet):
     result["idle"] = fleet.measure_phase(start_time, lambda: time.monotonic() > start_time + 3)
     result["descriptors"] = len(list(Path(f"/proc/{fleet.trackers[1].pid}/fd").iterdir()))
 
+    if fleet.options.link_mbit_s:
+        setup = LINK_SETUP.format(group_id=LIMITED_GROUP_ID, mbit_s=fleet.options.link_mbit_s)
+        subprocess.run(["sh", "-ec", setup], check=True)
     fleet.trackers[0].kill()
     fleet.trackers[0].wait()
     start_time = time.monotonic()
@@ -227,6 +244,9 @@ def main():
     )
     parser.add_argument(
         "--withheld-share", type=float, default=0, help="of the trackers' time during the faults"
+    )
+    parser.add_argument(
+        "--link-mbit-s", type=int, help="limits the input of the tracker that restarts; needs root"
     )
     parser.add_argument("--timeout", type=float, default=30, help="seconds for each phase")
     parser.add_argument("--in-namespace", action="store_true", help=argparse.SUPPRESS)

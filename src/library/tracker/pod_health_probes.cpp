@@ -19,6 +19,13 @@ constexpr std::size_t kMinCongestedHostCount = 4;
 /// For each limited `ProbeClass`. So many probes take about 40 ms of the tracker's time.
 constexpr std::size_t kMaxOpenProbeCount = 256;
 
+/// The share of `kMaxOpenProbeCount` that a probe takes. The large probes of a class then have 1
+/// MiB in flight, which a link of 100 Mbit/s delivers before they or the heartbeats behind them
+/// time out.
+std::size_t get_probe_weight(bool is_large) {
+  return is_large ? 16 : 1;
+}
+
 ProbeClass classify_probe(const PodRecord& pod, const RankRecord& rank) {
   if (rank.is_under_suspicion && pod.state == PodReport::HEALTHY) return ProbeClass::kUrgent;
   return rank.is_under_suspicion || rank.is_overdue ? ProbeClass::kDoubtful : ProbeClass::kRoutine;
@@ -80,35 +87,35 @@ void PodHealthTable::start_due_probes(TimePoint now, PodRecord& pod) {
         (rank.is_reachable || now - rank.connect_time < timeouts::kSiblingWaitTime)) {
       continue;
     }
-    const ProbeClass probe_class = classify_probe(pod, rank);
-    if (!reserve_probe(probe_class, pod)) continue;
-    rank.probe_id = ++last_probe_id_;
-    rank.last_probe_time = now;
-    rank.could_send_probe = false;
-    rank.next_probe_time = now + add_jitter(options_.idle_probe_interval);
     // A full queue drops large packets first, as an MTU black hole does. So a large probe waits for
     // the end of a congestion, and small ones still find a frozen data path.
     const bool is_large =
         rank_index == 0 &&
         (!pod.is_leased() || (rank.is_under_suspicion && !is_network_congested(now)));
+    const ProbeClass probe_class = classify_probe(pod, rank);
+    if (!reserve_probe(probe_class, is_large, pod)) continue;
+    rank.probe_id = ++last_probe_id_;
+    rank.last_probe_time = now;
+    rank.could_send_probe = false;
+    rank.next_probe_time = now + add_jitter(options_.idle_probe_interval);
     actions_.probes.push_back({rank.probe_id, pod.get_process(rank_index),
                                pod.state == PodReport::HEALTHY, is_large, probe_class});
   }
 }
 
-bool PodHealthTable::reserve_probe(ProbeClass probe_class, const PodRecord& pod) {
+bool PodHealthTable::reserve_probe(ProbeClass probe_class, bool is_large, const PodRecord& pod) {
   ProbeQueue& queue = probe_queues_.at(static_cast<std::size_t>(probe_class));
   if (probe_class == ProbeClass::kUrgent || queue.open_count < kMaxOpenProbeCount) {
-    ++queue.open_count;
+    queue.open_count += get_probe_weight(is_large);
     return true;
   }
   if (queue.waiting_pods.insert(pod.domain.pod).second) queue.pod_order.push_back(pod.domain.pod);
   return false;
 }
 
-void PodHealthTable::release_probe(TimePoint now, ProbeClass probe_class) {
-  ProbeQueue& queue = probe_queues_.at(static_cast<std::size_t>(probe_class));
-  --queue.open_count;
+void PodHealthTable::release_probe(TimePoint now, const TrackerActions::Probe& probe) {
+  ProbeQueue& queue = probe_queues_.at(static_cast<std::size_t>(probe.probe_class));
+  queue.open_count -= get_probe_weight(probe.is_large);
   while (queue.open_count < kMaxOpenProbeCount && !queue.pod_order.empty()) {
     const std::string name = std::move(queue.pod_order.front());
     queue.pod_order.pop_front();
@@ -135,7 +142,7 @@ void PodHealthTable::check_open_probes(TimePoint now, PodRecord& pod) {
 void PodHealthTable::record_probe(TimePoint now, const TrackerActions::Probe& probe,
                                   const ProbeResult& result) {
   apply_probe_result(now, probe, result);
-  release_probe(now, probe.probe_class);
+  release_probe(now, probe);
 }
 
 void PodHealthTable::apply_probe_result(TimePoint now, const TrackerActions::Probe& probe,

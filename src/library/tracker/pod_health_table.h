@@ -131,6 +131,7 @@ class PodHealthTable {
     TimePoint last_heartbeat_time{};
   };
   struct ProbeQueue {
+    /// A large probe counts several times.
     std::size_t open_count = 0;
     /// The pods with a due probe, in their order of arrival, and the same as a set.
     std::deque<std::string> pod_order;
@@ -174,8 +175,8 @@ class PodHealthTable {
   void request_ping(TimePoint now);
   void start_due_probes(TimePoint now, PodRecord& pod);
   /// Counts one more open probe of `probe_class`, or else returns false and queues `pod`.
-  [[nodiscard]] bool reserve_probe(ProbeClass probe_class, const PodRecord& pod);
-  void release_probe(TimePoint now, ProbeClass probe_class);
+  [[nodiscard]] bool reserve_probe(ProbeClass probe_class, bool is_large, const PodRecord& pod);
+  void release_probe(TimePoint now, const TrackerActions::Probe& probe);
   void apply_probe_result(TimePoint now, const TrackerActions::Probe& probe,
                           const ProbeResult& result);
   /// For a dead pod that has returned with a new incarnation, and cannot be admitted yet.

@@ -4,6 +4,7 @@
 
 #include "library/timeouts.h"
 #include "library/tracker/pod_health_table.h"
+#include "library/transfer/block_checksummer.h"
 
 namespace kvhandoff::tracker {
 namespace {
@@ -11,7 +12,8 @@ namespace {
 using namespace std::chrono_literals;
 using Probes = std::vector<TrackerActions::Probe>;
 
-constexpr std::size_t kProbeLimit = 256;
+/// The first rank of a new pod gets a large probe.
+constexpr std::size_t kProbeLimit = (1 << 20) / transfer::kLargeProbeBytes;
 
 class ProbeLimit : public ::testing::Test {
  protected:

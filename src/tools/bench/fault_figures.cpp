@@ -100,12 +100,16 @@ class ImpactIndex {
                : history.prefill_ms;
   }
 
-  /// A request counts once, for the first episode that it met.
+  /// A request counts once, for the first episode that it met. A stream that moves to the pod has
+  /// no first token at stake.
   bool add_if_affected(const RequestHistory& history) {
     for (const Handoff& handoff : history.handoffs) {
       if (handoff.was_refused) continue;
       for (const Episode* episode : episodes_by_pod_[handoff.pod]) {
-        if (!overlaps_episode(*episode, handoff.assigned_ms, handoff.end_ms)) continue;
+        if (!overlaps_episode(*episode, handoff.assigned_ms, handoff.end_ms) ||
+            history.request->first_token_ms.value_or(kNeverMs) < episode->start_ms) {
+          continue;
+        }
         total.requests.push_back({&history, &handoff, episode, get_fault_free_prefill_ms(history)});
         by_kind[episode->kind].requests.push_back(total.requests.back());
         ++affected_counts[episode];

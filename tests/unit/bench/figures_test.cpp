@@ -105,6 +105,16 @@ TEST_F(FiguresTest, AnyHandoffOfARequestMakesItAffected) {
             3);
 }
 
+TEST_F(FiguresTest, StreamThatMovesToAFaultyPodDoesNotRaiseTheFaultGoodput) {
+  add_turn("moved", "pod/1", 100, "transfer_end", 200);
+  record_.requests.back().end_ms = 5000;
+  add_event(1200, "dispatch", "moved", "pod/0").attempt = 2;
+  add_turn("late", "pod/0", 1100, "fallback", 1900);
+  const json::value figures = compute_fault_figures(analyze_record(), std::nullopt);
+  EXPECT_EQ(get_number(figures, "/affected/count"), 1);
+  EXPECT_EQ(get_number(figures, "/affected/fault_goodput_500ms"), 0);
+}
+
 TEST_F(FiguresTest, PlannedLocalPrefillIsNoFallback) {
   for (const char* reason : {"short_prefill", "slow"}) {
     add_turn(reason, "", 100, "fallback", 500);

@@ -2,6 +2,7 @@
 #include <algorithm>
 #include <map>
 #include <set>
+#include <unordered_map>
 
 #include "tools/check/rules.h"
 
@@ -115,17 +116,29 @@ bool is_verdict_due(const Evidence& evidence, const TimedFault& fault, std::stri
   return false;
 }
 
-/// The time of the last `readmit` of `pod` that certainly preceded `time_ms`.
-double get_last_admission_ms(const Evidence& evidence, std::string_view pod, double time_ms) {
-  double admission_ms = -kForever;
+/// When a tracker admitted each pod, or another node saw that.
+using AdmissionsByPod = std::unordered_map<std::string_view, std::vector<Interval>>;
+
+AdmissionsByPod collect_admissions(const Evidence& evidence) {
+  AdmissionsByPod admissions;
   for (const std::string_view name : {"readmit", "decode_readmit", "view"}) {
     for (const EventRecord* event : evidence.index.get_events(name)) {
-      const Interval time = get_possible_interval(*event);
-      if (event->pod == pod && time.end_ms < time_ms &&
-          (name != "view" || event->verdict == "healthy") && !evidence.may_be_outdated(*event)) {
-        admission_ms = std::max(admission_ms, time.begin_ms);
+      if ((name != "view" || event->verdict == "healthy") && !evidence.may_be_outdated(*event)) {
+        admissions[event->pod].push_back(get_possible_interval(*event));
       }
     }
+  }
+  return admissions;
+}
+
+/// The time of the last admission of `pod` that certainly preceded `time_ms`.
+double get_last_admission_ms(const AdmissionsByPod& admissions, std::string_view pod,
+                             double time_ms) {
+  double admission_ms = -kForever;
+  const auto entry = admissions.find(pod);
+  if (entry == admissions.end()) return admission_ms;
+  for (const Interval& time : entry->second) {
+    if (time.end_ms < time_ms) admission_ms = std::max(admission_ms, time.begin_ms);
   }
   return admission_ms;
 }
@@ -157,10 +170,10 @@ double find_outage_start_ms(const Evidence& evidence, const TimedFault& fault,
 }
 
 /// The prefill pods of `fault`, and its target if the trackers had admitted that as a source.
-std::vector<std::string> list_sources(const Evidence& evidence, const TimedFault& fault) {
+std::vector<std::string> list_sources(const AdmissionsByPod& admissions, const TimedFault& fault) {
   std::vector<std::string> sources = fault.pods;
   if (fault.target.starts_with("decode/") &&
-      get_last_admission_ms(evidence, fault.target, fault.start_ms) > -kForever) {
+      get_last_admission_ms(admissions, fault.target, fault.start_ms) > -kForever) {
     sources.push_back(fault.target);
   }
   return sources;
@@ -169,11 +182,12 @@ std::vector<std::string> list_sources(const Evidence& evidence, const TimedFault
 /// Without this rule, a system that never declares a pod dead would keep the promise.
 void check_verdicts_arrive(const Evidence& evidence, const DeclarationsByPod& declarations,
                            Findings& findings) {
+  const AdmissionsByPod admissions = collect_admissions(evidence);
   for (const TimedFault& fault : evidence.faults.get_faults()) {
-    for (const std::string& pod : list_sources(evidence, fault)) {
+    for (const std::string& pod : list_sources(admissions, fault)) {
       if (!is_verdict_due(evidence, fault, pod, findings)) continue;
       // A verdict from before the fault counts if the pod has not been admitted since.
-      const Interval expected{get_last_admission_ms(evidence, pod, fault.start_ms),
+      const Interval expected{get_last_admission_ms(admissions, pod, fault.start_ms),
                               find_outage_start_ms(evidence, fault, pod) + kPromiseBoundMs};
       const auto is_timely = [&](const Declaration& declaration) {
         return expected.overlaps({declaration.earliest_ms, declaration.latest_ms});

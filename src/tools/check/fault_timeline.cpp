@@ -31,7 +31,8 @@ bool is_listed_late(const TimedFault& fault, const EventRecord& next_start,
   bool has_survived = false;
   for (const EventRecord* event : node_events) {
     if (event->time_ms >= next_start.time_ms) continue;
-    has_started |= event->event == "node_start" && event->time_ms > fault.start_ms - kListingErrorMs;
+    has_started |=
+        event->event == "node_start" && event->time_ms > fault.start_ms - kListingErrorMs;
     has_survived |= get_possible_interval(*event).begin_ms > fault.start_ms + kListingErrorMs;
   }
   return has_started && has_survived;
@@ -112,8 +113,9 @@ double FaultTimeline::find_restart_ms(const TimedFault& fault,
 
 // The recorded end is when the launcher acted. New processes start later than that after a drain,
 // and earlier if the end of another fault restarts them.
-TimedFault FaultTimeline::compute_intervals(
-    const FaultRecord& record, const std::vector<const EventRecord*>& node_starts, const EventsByNode& events_by_node) const {
+TimedFault FaultTimeline::compute_intervals(const FaultRecord& record,
+                                            const std::vector<const EventRecord*>& node_starts,
+                                            const EventsByNode& events_by_node) const {
   TimedFault fault{record, {record.start_ms, record.end_ms.value_or(kForever)}};
   Interval certain{fault.applied_ms, fault.possible.end_ms - kUndoMs};
   // The launcher's timer starts during the injection, but `end_ms` counts from its return.
@@ -122,7 +124,8 @@ TimedFault FaultTimeline::compute_intervals(
   std::set<std::string_view> restarted_nodes;
   for (const EventRecord* start : node_starts) {
     if (start->time_ms < fault.start_ms || !affects_node(fault, start->node) ||
-        !restarted_nodes.insert(start->node).second || is_listed_late(fault, *start, events_by_node.at(start->node))) {
+        !restarted_nodes.insert(start->node).second ||
+        is_listed_late(fault, *start, events_by_node.at(start->node))) {
       continue;
     }
     if (ends_process) fault.possible.end_ms = std::max(fault.possible.end_ms, start->time_ms);

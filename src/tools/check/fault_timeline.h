@@ -87,8 +87,9 @@ class FaultTimeline {
   /// When every process that `fault` affects had certainly started again, or else `kForever`.
   [[nodiscard]] double find_restart_ms(const TimedFault& fault,
                                        const std::vector<const EventRecord*>& node_starts) const;
-  [[nodiscard]] TimedFault compute_intervals(
-      const FaultRecord& record, const std::vector<const EventRecord*>& node_starts, const EventsByNode& events_by_node) const;
+  [[nodiscard]] TimedFault compute_intervals(const FaultRecord& record,
+                                             const std::vector<const EventRecord*>& node_starts,
+                                             const EventsByNode& events_by_node) const;
 
   const RunSettings& settings_;
   std::vector<TimedFault> faults_;

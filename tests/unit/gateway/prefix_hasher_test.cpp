@@ -125,6 +125,16 @@ TEST(PrefixHasher, ModelAndCacheSaltSeparateAllKeys) {
   }
 }
 
+// Gateways of different releases share keys through the agents. These are those of 65e23bc.
+TEST(PrefixHasher, KeysAreThoseOfEarlierReleases) {
+  const PromptKeys keys = hash_prefixes(parse_request(R"({"model":"m","messages":[
+      {"role":"system","content":"$a"},
+      {"role":"user","content":[{"text":"b"},{"image_url":{"url":"$$$$$"}},{"text":"$"}]}]})"));
+  EXPECT_EQ(keys.keys.front(), 1915769763706730363U);
+  EXPECT_EQ(keys.prefill_keys.back(), 649415865147012323U);
+  EXPECT_EQ(keys.decode_keys.back(), 17797328208562539292U);
+}
+
 TEST(PrefixHasher, SessionKeyDependsOnNoContent) {
   const PromptKeys keys = hash_prefixes(create_chat(2), {}, "first");
   EXPECT_EQ(keys.session_key, hash_prefixes(create_chat(4, 'b'), {}, "first").session_key);

@@ -352,6 +352,7 @@ void AgentCore::handle_message(Connection& connection, const proto::GatewayMessa
   }
   if (!message.is_poll()) return;
   get_output(connection).set_answers_poll(true);
+  get_output(connection).set_answered_poll_tick(message.poll_tick());
   std::vector<RequestId> request_ids;
   for (const std::uint64_t dispatch_id : message.polled_ids()) {
     if (!connection.find_request(dispatch_id)) reattach_dispatch(connection, dispatch_id);

@@ -96,6 +96,10 @@ inline constexpr Duration kMaxPrefixBatchDelay = milliseconds(75);
 /// A gateway replaces a connection when a poll is unanswered for this long beyond its silence
 /// timeout. After a partition, a new connection recovers sooner than TCP's back-off.
 inline constexpr Duration kReconnectDelay = seconds(1);
+/// A gateway extends the timeouts of a poll, and of a request's way to its engine, by at most this
+/// much while the delay may be its own.
+inline constexpr Duration kMaxPollAllowance = seconds(4);
+inline constexpr Duration kMaxUploadAllowance = seconds(10);
 /// A gateway forgets a disconnected instance that the trackers have not listed for this long.
 inline constexpr Duration kUnlistedInstanceRetention = seconds(10);
 /// A gateway expects the hello of a new decode instance, which names its model, within this time.

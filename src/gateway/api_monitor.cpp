@@ -31,16 +31,16 @@ void ApiMonitor::request_probe() {
   if (!probe_time_ && backoff_time_ <= Duration::zero()) probe_time_.emplace();
 }
 
-void ApiMonitor::handle_tick() {
+void ApiMonitor::handle_tick(Duration timeout) {
   if (client_ == nullptr) return;
   if (backoff_time_ > Duration::zero()) backoff_time_ -= timeouts::kGatewayTickInterval;
   if (!probe_time_) return;
   *probe_time_ += timeouts::kGatewayTickInterval;
-  if (*probe_time_ > timeouts::kApiStallTimeout) {
+  if (*probe_time_ > timeout) {
     const bool has_connected = probe_ && probe_->has_connected();
     return finish_probe(has_connected ? State::kUnresponsive : State::kUnreachable,
                         fmt::format("no {} within {} ms", has_connected ? "answer" : "connection",
-                                    net::to_milliseconds(timeouts::kApiStallTimeout)));
+                                    net::to_milliseconds(timeout)));
   }
   if (!probe_) send_probe();
 }

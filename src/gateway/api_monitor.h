@@ -13,7 +13,7 @@ class ApiMonitor {
   enum class State {
     /// The last probe had an answer, or none has ended yet.
     kResponsive,
-    /// It had a connection, but no answer within `timeouts::kApiStallTimeout`.
+    /// It had a connection, but no answer within the timeout.
     kUnresponsive,
     /// Its connection was refused, or not open within that time.
     kUnreachable,
@@ -27,8 +27,8 @@ class ApiMonitor {
   void stop_probing();
   /// Probes at the next tick, unless a probe is running or a recent one had an answer.
   void request_probe();
-  /// Call it at each tick at which the agent answers. Only these count towards the timeout.
-  void handle_tick();
+  /// Call it at each tick at which the agent answers. Only these count towards `timeout`.
+  void handle_tick(Duration timeout);
 
   [[nodiscard]] State get_state() const { return state_; }
   /// Whether nothing listened at the last probe. Only that shows that the API server has exited.

@@ -102,10 +102,11 @@ struct Context {
   const Duration projection_delay =
       std::max(options.silence_timeout - defaults::kSilenceTimeout, Duration{});
 
-  InstancePool prefill_pool{runtime, options, policy::InstanceRole::kPrefill, handoff_tolerance};
+  const std::shared_ptr<LinkState> link = std::make_shared<LinkState>();
+  InstancePool prefill_pool{runtime, options, policy::InstanceRole::kPrefill, handoff_tolerance, link};
   InstancePool decode_pool{
       runtime, options, policy::InstanceRole::kDecode,
-      std::max(options.silence_timeout, defaults::kSilenceTimeout) + timeouts::kPollInterval};
+      std::max(options.silence_timeout, defaults::kSilenceTimeout) + timeouts::kPollInterval, link};
   policy::AdmissionController admission{{options.max_queue_wait, options.silence_timeout / 4}};
   policy::RescuePolicy rescue_policy{handoff_tolerance};
   RecoveryBudget recovery_budget{};

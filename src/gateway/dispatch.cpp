@@ -2,6 +2,7 @@
 
 #include "agent/protocol.h"
 #include "agent/timeouts.h"
+#include "gateway/handoff_progress.h"
 #include "library/net/units.h"
 
 namespace kvhandoff::gateway {
@@ -33,6 +34,7 @@ Dispatch::Dispatch(Runtime& runtime, InstancePool& pool, policy::InstanceId inst
 
 void Dispatch::record_report(const proto::Report& report) {
   if (record_ != nullptr) record_->record_report(runtime_.get_time(), report, instance_.get_load());
+  record_intake(report);
   if (report.has_arrived() || report.has_refused()) {
     pool_.get_selector().confirm_booking(booking_id_);
     pool_.update_load(instance_);
@@ -53,6 +55,22 @@ void Dispatch::record_report(const proto::Report& report) {
     is_api_overdue = true;
   }
   if (is_api_overdue && exchange_) exchange_->check_connection(restart_cost_);
+}
+
+// An engine takes in requests only between steps, and its API server tokenizes them first.
+void Dispatch::record_intake(const proto::Report& report) {
+  if (!upload_delay_) return;
+  if (report.has_phase()) {
+    upload_delay_.reset();
+  } else if (report.has_absent()) {
+    upload_delay_ = std::max(*upload_delay_, runtime_.get_time() - start_time_ -
+                                net::from_microseconds(instance_.get_load().step_age_us()));
+  } else if (report.has_arrived()) {
+    instance_.record_upload_delay(*std::exchange(upload_delay_, std::nullopt) -
+        instance_.estimate_base_time(report.arrived().prompt_tokens()) / kTokenizationDivisor);
+  } else {
+    upload_delay_.reset();
+  }
 }
 
 void Dispatch::set_retraction_end(std::uint64_t wait_us, std::uint64_t service_us) {

@@ -57,6 +57,7 @@ class Dispatch {
  private:
   void record_report(const proto::Report& report);
   /// A prefill instance keeps the part of a cancelled prompt that it has computed.
+  void record_intake(const proto::Report& report);
   void set_retraction_end(std::uint64_t wait_us, std::uint64_t service_us);
   void send_prompt(proto::CachedPrefix prompt);
 
@@ -64,6 +65,8 @@ class Dispatch {
   InstancePool& pool_;
   Instance& instance_;
   const TimePoint start_time_;
+  /// How long the engine has lacked the request. Empty once it has it, or has named a cause.
+  std::optional<Duration> upload_delay_ = Duration{};
   const std::uint64_t outage_count_ = instance_.get_outage_count();
   const std::uint64_t pool_outage_count_ = pool_.get_outage_count();
   const std::uint64_t connection_id_;

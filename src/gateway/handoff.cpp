@@ -143,7 +143,7 @@ void Handoff::handle_prefill_report(const proto::Report* report) {
   if (const auto poll_time = std::exchange(prefill_->poll_time, {});
       poll_time && report->has_absent()) {
     const Instance& instance = prefill_->dispatch.get_instance();
-    prefill_->progress.record_absence(*poll_time -
+    prefill_->progress.record_absence(*poll_time - instance.get_upload_allowance() -
                                       from_microseconds(instance.get_load().step_age_us()));
   }
   prefill_->progress.record_prefill_report(get_time(), *report);
@@ -322,7 +322,7 @@ void Handoff::check_prefill(bool sends_poll) {
   prefill_->progress.record_absence(
       std::min(dispatch.get_start_time() + instance.get_silence(), get_time()));
   const Duration api_delay = prefill_->progress.is_computed()
-                                 ? get_time() - prefill_->progress.get_compute_end()
+                                 ? get_time() - prefill_->progress.get_compute_end() - instance.get_message_allowance()
                                  : prefill_->progress.get_arrival_delay();
   if (instance.is_silent()) {
     rescue_request(FallbackReason::kSilent);

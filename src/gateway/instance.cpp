@@ -25,6 +25,14 @@ static_assert(kMaxResetTime + timeouts::kGatewayTickInterval < defaults::kSilenc
 constexpr std::uint64_t kAbortDelayTicks =
     std::chrono::milliseconds(500) / timeouts::kGatewayTickInterval;
 
+/// So much of a silence counts before the answer to a later poll must confirm the gateway's link.
+constexpr Duration kMaxUnconfirmedSilence = 3 * timeouts::kGatewayTickInterval;
+
+Duration to_duration(std::uint64_t first_tick, std::uint64_t last_tick) {
+  return static_cast<std::int64_t>(last_tick - std::min(first_tick, last_tick)) *
+         timeouts::kGatewayTickInterval;
+}
+
 std::span<const std::uint64_t> to_span(const google::protobuf::RepeatedField<std::uint64_t>& keys) {
   return {keys.data(), static_cast<std::size_t>(keys.size())};
 }
@@ -49,6 +57,19 @@ bool Instance::is_silent() const {
 
 bool Instance::has_overdue_poll() const {
   return get_silence() >= pool_.poll_timeout_ * 2 / 5;
+}
+
+Duration Instance::get_message_allowance() const {
+  return std::max(pool_.poll_delay_.get_allowance(), uncounted_silence_);
+}
+
+// A connection's handshake and a large body take several round trips.
+Duration Instance::get_upload_allowance() const {
+  return std::max(pool_.upload_delay_.get_allowance(), 2 * get_message_allowance());
+}
+
+void Instance::record_upload_delay(Duration delay) {
+  pool_.upload_delay_.record_delay(listing_.domain.host, delay);
 }
 
 Duration Instance::get_reconnect_timeout() const {
@@ -125,9 +146,25 @@ proto::GatewayMessage& Instance::get_output() {
 
 void Instance::send_poll() {
   get_output().set_is_poll(true);
-  poll_tick_ = pool_.tick_index_;
-  if (!silence_) silence_.emplace();
+  get_output().set_poll_tick(poll_tick_ = pool_.tick_index_);
+  start_silence();
   pool_.request_check(*this);
+}
+
+void Instance::start_silence() {
+  if (silence_) return;
+  silence_.emplace();
+  silence_tick_ = pool_.tick_index_;
+}
+
+void Instance::record_answer(std::uint64_t poll_tick) {
+  const std::uint64_t current_tick = pool_.tick_index_;
+  const std::uint64_t first_tick = silence_ ? silence_tick_ : current_tick;
+  if (poll_tick == 0 || poll_tick > current_tick) poll_tick = silence_tick_;
+  pool_.link_->answered_tick = std::max(pool_.link_->answered_tick, poll_tick);
+  pool_.last_answered_id_ = id_;
+  pool_.poll_delay_.record_delay(listing_.domain.host,
+                                 to_duration(std::min(first_tick, poll_tick), current_tick));
 }
 
 void Instance::request_api_probe() {
@@ -165,7 +202,11 @@ void Instance::apply_update(const proto::InstanceUpdate& update) {
 void Instance::handle_message(const proto::AgentMessage& message) {
   if (message.has_hello() && !has_hello_) handle_hello(message.hello());
   if (!has_hello_) return;
-  if (message.answers_poll() || message.has_hello()) silence_.reset();
+  if (message.answers_poll()) record_answer(message.answered_poll_tick());
+  if (message.answers_poll() || message.has_hello()) {
+    silence_.reset();
+    uncounted_silence_ = {};
+  }
   set_load(message.load());
   if (message.has_adapters()) {
     adapters_ = {message.adapters().names().begin(), message.adapters().names().end()};
@@ -242,7 +283,7 @@ void Instance::handle_disconnect(const std::string& /*description*/) {
   pool_.selector_.clear_prefixes(id_);
   api_monitor_.stop_probing();
   output_.reset();
-  if (!silence_) silence_.emplace();
+  start_silence();
   pool_.update_selector(*this);
   // Its requests move at once, and must not go to the rest of its group.
   if (!hello_.step_group().empty() && !has_group_failed_) pool_.check_step_groups();
@@ -273,23 +314,38 @@ void Instance::report_detached_dispatches() {
   }
 }
 
+bool Instance::is_silence_evidence() const {
+  // The trackers observe the instance through other links.
+  const bool is_confirmed =
+      !has_hello_ || !listing_.is_listed || (listing_.is_lost && !listing_.has_expired);
+  if (is_confirmed || uncounted_silence_ >= timeouts::kMaxPollAllowance) return true;
+  const Duration confirmed_time = to_duration(silence_tick_, pool_.link_->answered_tick);
+  return *silence_ < confirmed_time + kMaxUnconfirmedSilence &&
+         *silence_ + uncounted_silence_ >= pool_.poll_delay_.get_allowance();
+}
+
 void Instance::check_connection() {
-  if (get_silence() < timeouts::kPollInterval) api_monitor_.handle_tick();
+  if (get_silence() + uncounted_silence_ < timeouts::kPollInterval) {
+    api_monitor_.handle_tick(timeouts::kApiStallTimeout + get_upload_allowance());
+  }
   count_outages();
   if (has_hello_ && !is_silent()) report_detached_dispatches();
   if (!silence_) {
     if (pool_.tick_index_ >= compute_poll_tick()) send_poll();
     return;
   }
-  if (*silence_ == Duration::zero()) reset_silence();
-  *silence_ += timeouts::kGatewayTickInterval;
+  if (*silence_ + uncounted_silence_ == Duration::zero()) reset_silence();
+  (is_silence_evidence() ? *silence_ : uncounted_silence_) += timeouts::kGatewayTickInterval;
+  if (has_hello_ && *silence_ + uncounted_silence_ >= timeouts::kPollInterval) {
+    pool_.link_->overdue_tick = pool_.tick_index_;
+  }
   if (has_hello_ && has_overdue_poll()) {
     pool_.symptoms_.record_silence(pool_.runtime_.get_time(), listing_.domain.pod);
   }
   if (has_hello_ && is_reconnection_due()) {
     handle_close({net::CloseCause::kLocal, "it answers no poll"});
   }
-  poll(get_reconnect_timeout());
+  poll(get_reconnect_timeout() + get_message_allowance());
   if (assess_availability() != availability_) pool_.update_selector(*this);
 }
 

@@ -34,6 +34,8 @@ class Instance final : public net::PersistentClient<proto::AgentMessage> {
     bool is_stalled = false;
     /// Its pod has been dead or quarantined, and not healthy since.
     bool is_excluded = false;
+    /// It was healthy when this gateway's lease ended, and the gateway has had no verdict since.
+    bool has_expired = false;
   };
 
   Instance(InstancePool& pool, policy::InstanceId id, const std::string& address);
@@ -60,9 +62,15 @@ class Instance final : public net::PersistentClient<proto::AgentMessage> {
   /// Removes the adapter `name` if `response` says that it is unloaded, and returns whether it did.
   bool remove_unloaded_adapter(const std::string& name, const http::Response& response);
   /// How long the agent has left a poll unanswered, or has been disconnected. It grows only at
-  /// ticks, so a pause of this gateway does not count.
+  /// ticks, so a pause of this gateway does not count. Nor does a delay that may be its own.
   [[nodiscard]] Duration get_silence() const { return silence_.value_or(Duration{}); }
   [[nodiscard]] bool is_silent() const;
+  /// How late a short message, and a request with its body, may be without any fault of the
+  /// instance. Both are 0 unless the gateway has such delays with other instances too.
+  [[nodiscard]] Duration get_message_allowance() const;
+  [[nodiscard]] Duration get_upload_allowance() const;
+  /// A request has reached the engine, which had lacked it for `delay` without a known cause.
+  void record_upload_delay(Duration delay);
   /// Whether that silence has lasted for 40% of its timeout, which is two polls by default.
   [[nodiscard]] bool has_overdue_poll() const;
   /// Whether it is disconnected, silent or stalled, or the trackers say that it is lost.
@@ -107,6 +115,11 @@ class Instance final : public net::PersistentClient<proto::AgentMessage> {
   void notify_dispatch(std::uint64_t dispatch_id, const proto::Report* report);
   void handle_api_change();
   void count_outages();
+  void start_silence();
+  /// `poll_tick` is `AgentMessage::answered_poll_tick`.
+  void record_answer(std::uint64_t poll_tick);
+  /// Whether the last tick of the silence counts against the instance.
+  [[nodiscard]] bool is_silence_evidence() const;
   void check_connection();
   /// The index of the first tick at which `check_connection` can have anything to do. Whatever
   /// makes it earlier must call `InstancePool::request_check`.
@@ -156,7 +169,10 @@ class Instance final : public net::PersistentClient<proto::AgentMessage> {
   std::optional<proto::GatewayMessage> output_;
   /// Empty while the instance is connected and has answered its polls.
   std::optional<Duration> silence_ = Duration{};
-  /// Indices of the pool's ticks: that of the last poll, and that of the next check.
+  /// The time since the start of the silence that `silence_` does not include.
+  Duration uncounted_silence_{};
+  /// Indices of the pool's ticks: those of the silence's start, the last poll and the next check.
+  std::uint64_t silence_tick_ = 0;
   std::uint64_t poll_tick_;
   std::uint64_t check_tick_ = 0;
   net::Lifetime lifetime_;

@@ -13,16 +13,25 @@ using policy::InstanceRole;
 constexpr std::size_t kMaxPrefixPollCount = 32;
 /// The polls of this many instances at one tick take a few ms.
 constexpr std::ptrdiff_t kMaxPollBurst = 256;
+/// How many instances `probe_link` tries at one tick, besides the last to answer.
+constexpr int kLinkProbeCount = 2;
 
 InstancePool::InstancePool(Runtime& runtime, const GatewayOptions& options, InstanceRole role,
-                           Duration poll_timeout)
+                           Duration poll_timeout, std::shared_ptr<LinkState> link)
     : runtime_(runtime),
       options_(options),
       role_(role),
       poll_timeout_(poll_timeout),
       idle_poll_interval_(role == InstanceRole::kPrefill ? timeouts::kIdlePrefillPollInterval
                                                          : timeouts::kIdleDecodePollInterval),
-      selector_(role, net::generate_random<std::uint64_t>(runtime)) {}
+      selector_(role, net::generate_random<std::uint64_t>(runtime)),
+      link_(std::move(link)),
+      poll_delay_({.normal_delay = timeouts::kPollInterval,
+                   .max_allowance = timeouts::kMaxPollAllowance,
+                   .window = std::chrono::seconds(1)}),
+      upload_delay_({.normal_delay = timeouts::kMaxIntakeTime,
+                     .max_allowance = timeouts::kMaxUploadAllowance,
+                     .window = std::chrono::seconds(3)}) {}
 
 void InstancePool::update_pod(const PodStatus& status) {
   for (auto entry = instances_.lower_bound({status.domain.pod, ""});
@@ -51,6 +60,7 @@ void InstancePool::update_pod(const PodStatus& status) {
                       status.verdict != Verdict::kIncompatible;
     listing.is_excluded =
         status.verdict == Verdict::kDead || status.verdict == Verdict::kQuarantined;
+    listing.has_expired = status.verdict == Verdict::kUnknown && rank->connected;
     set_listing(rank->service_address, std::exchange(listing, {}));
   }
 }
@@ -91,7 +101,10 @@ void InstancePool::set_listing(const std::string& address, const Instance::Listi
       return report_bad_address(error);
     }
   }
-  const bool was_excluded = std::exchange(entry->second->listing_, listing).is_excluded;
+  const Instance::Listing previous = std::exchange(entry->second->listing_, listing);
+  const bool was_excluded = previous.is_excluded;
+  entry->second->listing_.has_expired &= previous.is_healthy || previous.has_expired;
+  update_expired_listing(entry->second->listing_);
   entry->second->listing_.is_excluded |= was_excluded && !listing.is_healthy;
   if (listing.is_excluded) exclusion_times_[entry->second->id_] = get_time();
   if (was_excluded && listing.is_healthy) {
@@ -100,6 +113,30 @@ void InstancePool::set_listing(const std::string& address, const Instance::Listi
   }
   update_selector(*entry->second);
   request_check(*entry->second);
+}
+
+void InstancePool::update_expired_listing(Instance::Listing& listing) const {
+  if (!listing.has_expired) return;
+  listing.is_healthy = is_delayed_;
+  listing.is_lost = !is_delayed_;
+}
+
+void InstancePool::probe_link() {
+  // The other pool may have found the overdue poll after this one's last tick.
+  if (instances_.empty() || link_->overdue_tick + 1 < tick_index_ ||
+      link_->answered_tick + timeouts::kPollInterval / timeouts::kGatewayTickInterval >= tick_index_) {
+    return;
+  }
+  const auto send_probe = [](Instance* instance) {
+    if (instance != nullptr && !instance->silence_) instance->send_poll();
+  };
+  send_probe(find_instance(last_answered_id_));
+  for (int count = 0; count < kLinkProbeCount; ++count) {
+    auto entry = instances_.upper_bound(last_probed_key_);
+    if (entry == instances_.end()) entry = instances_.begin();
+    last_probed_key_ = entry->first;
+    send_probe(entry->second.get());
+  }
 }
 
 void InstancePool::check_step_groups() {
@@ -149,11 +186,15 @@ void InstancePool::check_instances(bool has_quorum) {
   }
   ++tick_index_;
   relay_.handle_tick(runtime_.get_time());
+  poll_delay_.advance_time(timeouts::kGatewayTickInterval);
+  upload_delay_.advance_time(timeouts::kGatewayTickInterval);
+  Duration max_allowance = poll_delay_.get_allowance();
   std::size_t prefix_poll_count = 0;
   while (!checks_.empty() && checks_.begin()->first.first <= tick_index_) {
     const InstanceMap::iterator entry = checks_.begin()->second;
     Instance& instance = *entry->second;
     instance.check_connection();
+    if (instance.has_hello_) max_allowance = std::max(max_allowance, instance.uncounted_silence_);
     if (instance.has_more_prefixes_ && !instance.silence_ &&
         ++prefix_poll_count <= kMaxPrefixPollCount) {
       instance.send_poll();
@@ -177,6 +218,14 @@ void InstancePool::check_instances(bool has_quorum) {
     instances_.erase(entry);
   }
   needs_loads_ = false;
+  probe_link();
+  if (is_delayed_ != (max_allowance > poll_timeout_)) {
+    is_delayed_ = !is_delayed_;
+    for (const auto& [key, instance] : instances_) {
+      update_expired_listing(instance->listing_);
+      if (instance->listing_.has_expired) update_selector(*instance);
+    }
+  }
   symptoms_.expire_symptoms(runtime_.get_time(), summary_.pods.size());
   if (summary_.step_group_member_count > 0) check_step_groups();
 }

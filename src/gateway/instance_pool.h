@@ -1,5 +1,6 @@
 #pragma once
 
+#include "gateway/common_delay.h"
 #include "gateway/gateway.h"
 #include "gateway/instance.h"
 #include "gateway/pod_symptoms.h"
@@ -10,12 +11,21 @@ namespace kvhandoff::gateway {
 
 using Outcome = policy::OutlierDetector::Outcome;
 
+/// What the polls of a gateway's pools show of its own link. Both are indices of ticks.
+struct LinkState {
+  /// When the latest poll that has an answer was sent. The link worked until then.
+  std::uint64_t answered_tick = 0;
+  /// When a poll was last found unanswered after `timeouts::kPollInterval`.
+  std::uint64_t overdue_tick = 0;
+};
+
 /// The instances of one role that a gateway knows, and the selector that chooses among them.
 class InstancePool {
  public:
-  /// An instance is silent when a poll is unanswered for `poll_timeout`.
+  /// An instance is silent when a poll is unanswered for `poll_timeout`. Pools that share `link`
+  /// must have the same ticks.
   InstancePool(Runtime& runtime, const GatewayOptions& options, policy::InstanceRole role,
-               Duration poll_timeout);
+               Duration poll_timeout, std::shared_ptr<LinkState> link = std::make_shared<LinkState>());
 
   /// Take `FleetCallbacks::on_pod`, `on_consumer` and `is_consumer_usable`.
   void update_pod(const PodStatus& status);
@@ -118,6 +128,11 @@ class InstancePool {
   void stagger_polls(Instance& instance) const;
   /// Adds the instance if it is new.
   void set_listing(const std::string& address, const Instance::Listing& listing);
+  /// Polls a few other instances while no recent answer shows that the gateway's link works.
+  void probe_link();
+  /// A lease also ends because this gateway's messages are late. While they are, a pod keeps its
+  /// last verdict, and the lease of each decode instance decides whether it loads from that pod.
+  void update_expired_listing(Instance::Listing& listing) const;
   void check_step_groups();
   void update_selector(Instance& instance);
   void update_starved_ids(const Instance& instance);
@@ -136,6 +151,14 @@ class InstancePool {
   const Duration idle_poll_interval_;
   policy::InstanceSelector selector_;
   PodSymptoms symptoms_;
+  const std::shared_ptr<LinkState> link_;
+  CommonDelay poll_delay_;
+  CommonDelay upload_delay_;
+  /// Whether an `Instance::get_message_allowance` of the last tick has exceeded `poll_timeout_`.
+  bool is_delayed_ = false;
+  /// The instances that `probe_link` polls: the last to answer, and those after the last probed.
+  policy::InstanceId last_answered_id_ = 0;
+  std::pair<std::string, std::string> last_probed_key_;
   const std::shared_ptr<http::RelayLoads> relay_loads_ = std::make_shared<http::RelayLoads>();
   /// The batches of decode instances are rarer, so they pay off sooner.
   UpdateRelay relay_{options_.max_direct_update_rate /

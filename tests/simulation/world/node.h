@@ -29,6 +29,11 @@ struct LinkConditions {
   std::size_t max_write_bytes = 0;
   /// Holds the traffic of the connections that the node accepts on this port. 0 means none.
   std::uint16_t blocked_port = 0;
+  /// All that the node sends passes one unbounded FIFO queue at this rate. 0 means no queue.
+  std::uint64_t queue_bytes_per_second = 0;
+  /// Bounds of a further delay of each write of the node.
+  Duration min_send_delay{};
+  Duration max_send_delay{};
 };
 
 /// Faults of a node's name lookups, compute device and API server. They apply to later work.
@@ -70,6 +75,8 @@ struct Node {
   /// When a throttled node may send its next bytes, under each of its two limits.
   TimePoint next_data_send_time;
   TimePoint next_send_time;
+  /// When the queue of `LinkConditions::queue_bytes_per_second` will be empty.
+  TimePoint queue_end_time;
   /// The connections with an end here, in the order of their creation.
   std::map<std::uint64_t, Connection*> connections;
   WriteCounts control_writes;

@@ -89,6 +89,15 @@ void Pipe::queue_arrival(TimePoint send_time, std::size_t write_bytes) {
   if (std::exchange(loses_next_write_, false)) {
     send_time += network_.get_options().retransmission_delay;
   }
+  const LinkConditions& link = sender_.link_conditions;
+  if (link.queue_bytes_per_second > 0) {
+    send_time = sender_.queue_end_time =
+        std::max(send_time, sender_.queue_end_time) +
+        Duration(1s) * write_bytes / link.queue_bytes_per_second;
+  }
+  if (link.max_send_delay > Duration::zero()) {
+    send_time += network_.get_random().draw_duration(link.min_send_delay, link.max_send_delay);
+  }
   // Delivery takes `arrivals_` in order, so a retransmitted segment delays those behind it.
   const Duration delay = network_.draw_delay(sender_, receiver_);
   arrivals_.push_back(

@@ -103,7 +103,8 @@ struct Context {
       std::max(options.silence_timeout - defaults::kSilenceTimeout, Duration{});
 
   const std::shared_ptr<LinkState> link = std::make_shared<LinkState>();
-  InstancePool prefill_pool{runtime, options, policy::InstanceRole::kPrefill, handoff_tolerance, link};
+  InstancePool prefill_pool{runtime, options, policy::InstanceRole::kPrefill, handoff_tolerance,
+                            link};
   InstancePool decode_pool{
       runtime, options, policy::InstanceRole::kDecode,
       std::max(options.silence_timeout, defaults::kSilenceTimeout) + timeouts::kPollInterval, link};

@@ -350,8 +350,9 @@ bool DecodeAttempt::is_stalled() const {
                               (parser_->tracks_tokens() || parser_->get_event_count() == 0);
   return load.is_stalled() || get_intake_delay() > timeouts::kApiStallTimeout ||
          unexplained_time_ > request_.context.options.default_timeout ||
-         (expects_output &&
-          silence_ > timeouts::kApiStallTimeout + from_microseconds(load.step_age_us()) + get_instance().get_message_allowance());
+         (expects_output && silence_ > timeouts::kApiStallTimeout +
+                                           from_microseconds(load.step_age_us()) +
+                                           get_instance().get_message_allowance());
 }
 
 // A stall that is reported sooner than its timeout began before the request was sent.
@@ -366,7 +367,8 @@ bool DecodeAttempt::may_have_caused_hang() const {
 // An engine takes in requests only between steps, and its API server tokenizes them first.
 Duration DecodeAttempt::get_intake_delay() const {
   const Instance& instance = get_instance();
-  const Duration delay = absent_time_ - from_microseconds(instance.get_load().step_age_us()) - instance.get_upload_allowance();
+  const Duration delay = absent_time_ - from_microseconds(instance.get_load().step_age_us()) -
+                         instance.get_upload_allowance();
   if (has_arrived()) return delay;
   return delay -
          instance.estimate_base_time(request_.placement.demand.token_count) / kTokenizationDivisor;

@@ -60,17 +60,16 @@ void Dispatch::record_report(const proto::Report& report) {
 // An engine takes in requests only between steps, and its API server tokenizes them first.
 void Dispatch::record_intake(const proto::Report& report) {
   if (!upload_delay_) return;
-  if (report.has_phase()) {
-    upload_delay_.reset();
-  } else if (report.has_absent()) {
-    upload_delay_ = std::max(*upload_delay_, runtime_.get_time() - start_time_ -
-                                net::from_microseconds(instance_.get_load().step_age_us()));
-  } else if (report.has_arrived()) {
-    instance_.record_upload_delay(*std::exchange(upload_delay_, std::nullopt) -
-        instance_.estimate_base_time(report.arrived().prompt_tokens()) / kTokenizationDivisor);
-  } else {
-    upload_delay_.reset();
+  if (report.has_absent() && !report.has_phase()) {
+    const Duration step_age = net::from_microseconds(instance_.get_load().step_age_us());
+    upload_delay_ = std::max(*upload_delay_, runtime_.get_time() - start_time_ - step_age);
+    return;
   }
+  if (report.has_arrived()) {
+    const Duration base_time = instance_.estimate_base_time(report.arrived().prompt_tokens());
+    instance_.record_upload_delay(*upload_delay_ - base_time / kTokenizationDivisor);
+  }
+  upload_delay_.reset();
 }
 
 void Dispatch::set_retraction_end(std::uint64_t wait_us, std::uint64_t service_us) {

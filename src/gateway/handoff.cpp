@@ -321,9 +321,10 @@ void Handoff::check_prefill(bool sends_poll) {
   const Instance& instance = dispatch.get_instance();
   prefill_->progress.record_absence(
       std::min(dispatch.get_start_time() + instance.get_silence(), get_time()));
-  const Duration api_delay = prefill_->progress.is_computed()
-                                 ? get_time() - prefill_->progress.get_compute_end() - instance.get_message_allowance()
-                                 : prefill_->progress.get_arrival_delay();
+  const Duration api_delay =
+      prefill_->progress.is_computed()
+          ? get_time() - prefill_->progress.get_compute_end() - instance.get_message_allowance()
+          : prefill_->progress.get_arrival_delay();
   if (instance.is_silent()) {
     rescue_request(FallbackReason::kSilent);
   } else if (instance.get_listing().is_stalled ||

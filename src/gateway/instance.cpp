@@ -316,9 +316,10 @@ void Instance::report_detached_dispatches() {
 
 bool Instance::is_silence_evidence() const {
   // The trackers observe the instance through other links.
-  const bool is_confirmed =
-      !has_hello_ || !listing_.is_listed || (listing_.is_lost && !listing_.has_expired);
-  if (is_confirmed || uncounted_silence_ >= timeouts::kMaxPollAllowance) return true;
+  if ((!listing_.is_listed || listing_.is_lost) && !listing_.has_expired) return true;
+  if (!has_hello_ || pool_.link_->instance_count == 1 ||
+      uncounted_silence_ >= timeouts::kMaxPollAllowance)
+    return true;
   const Duration confirmed_time = to_duration(silence_tick_, pool_.link_->answered_tick);
   return *silence_ < confirmed_time + kMaxUnconfirmedSilence &&
          *silence_ + uncounted_silence_ >= pool_.poll_delay_.get_allowance();

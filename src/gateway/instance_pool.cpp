@@ -38,7 +38,8 @@ void InstancePool::update_pod(const PodStatus& status) {
        entry != instances_.end() && entry->first.first == status.domain.pod; ++entry) {
     const std::string& address = entry->first.second;
     if (std::ranges::count(status.ranks, address, &RankStatus::service_address) == 0) {
-      set_listing(address, {.domain = entry->second->listing_.domain});
+      set_listing(address,
+                  {.domain = entry->second->listing_.domain, .has_expired = status.ranks.empty()});
     }
   }
   // The comparison baseline knows only whether a rank's connection is open.
@@ -96,6 +97,7 @@ void InstancePool::set_listing(const std::string& address, const Instance::Listi
       auto instance = std::make_unique<Instance>(*this, ++last_instance_id_, address);
       instances_by_id_[last_instance_id_] = instance.get();
       entry = instances_.emplace(key, std::move(instance)).first;
+      ++link_->instance_count;
       checks_.emplace(std::pair(0, last_instance_id_), entry);
     } catch (const std::invalid_argument& error) {
       return report_bad_address(error);
@@ -118,13 +120,14 @@ void InstancePool::set_listing(const std::string& address, const Instance::Listi
 void InstancePool::update_expired_listing(Instance::Listing& listing) const {
   if (!listing.has_expired) return;
   listing.is_healthy = is_delayed_;
-  listing.is_lost = !is_delayed_;
+  listing.is_lost = listing.is_listed && !is_delayed_;
 }
 
 void InstancePool::probe_link() {
   // The other pool may have found the overdue poll after this one's last tick.
   if (instances_.empty() || link_->overdue_tick + 1 < tick_index_ ||
-      link_->answered_tick + timeouts::kPollInterval / timeouts::kGatewayTickInterval >= tick_index_) {
+      link_->answered_tick + timeouts::kPollInterval / timeouts::kGatewayTickInterval >=
+          tick_index_) {
     return;
   }
   const auto send_probe = [](Instance* instance) {
@@ -216,6 +219,7 @@ void InstancePool::check_instances(bool has_quorum) {
     checks_.erase({instance.check_tick_, instance.id_});
     if (instance.summary_entry_) summary_.remove_entry(*instance.summary_entry_);
     instances_.erase(entry);
+    --link_->instance_count;
   }
   needs_loads_ = false;
   probe_link();

@@ -11,11 +11,12 @@ namespace kvhandoff::gateway {
 
 using Outcome = policy::OutlierDetector::Outcome;
 
-/// What the polls of a gateway's pools show of its own link. Both are indices of ticks.
+/// What the polls of a gateway's pools show of its own link.
 struct LinkState {
-  /// When the latest poll that has an answer was sent. The link worked until then.
+  std::size_t instance_count = 0;
+  /// The tick at which the latest poll that has an answer was sent. The link worked until then.
   std::uint64_t answered_tick = 0;
-  /// When a poll was last found unanswered after `timeouts::kPollInterval`.
+  /// The last tick at which a poll was unanswered after `timeouts::kPollInterval`.
   std::uint64_t overdue_tick = 0;
 };
 
@@ -25,7 +26,8 @@ class InstancePool {
   /// An instance is silent when a poll is unanswered for `poll_timeout`. Pools that share `link`
   /// must have the same ticks.
   InstancePool(Runtime& runtime, const GatewayOptions& options, policy::InstanceRole role,
-               Duration poll_timeout, std::shared_ptr<LinkState> link = std::make_shared<LinkState>());
+               Duration poll_timeout,
+               std::shared_ptr<LinkState> link = std::make_shared<LinkState>());
 
   /// Take `FleetCallbacks::on_pod`, `on_consumer` and `is_consumer_usable`.
   void update_pod(const PodStatus& status);

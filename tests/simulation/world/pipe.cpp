@@ -91,9 +91,8 @@ void Pipe::queue_arrival(TimePoint send_time, std::size_t write_bytes) {
   }
   const LinkConditions& link = sender_.link_conditions;
   if (link.queue_bytes_per_second > 0) {
-    send_time = sender_.queue_end_time =
-        std::max(send_time, sender_.queue_end_time) +
-        Duration(1s) * write_bytes / link.queue_bytes_per_second;
+    send_time = sender_.queue_end_time = std::max(send_time, sender_.queue_end_time) +
+                                         Duration(1s) * write_bytes / link.queue_bytes_per_second;
   }
   if (link.max_send_delay > Duration::zero()) {
     send_time += network_.get_random().draw_duration(link.min_send_delay, link.max_send_delay);

@@ -505,6 +505,10 @@ void DecodeCore::record_first_token(RequestId request_id, std::size_t stored_tok
   report.set_attempt(request->attempt);
   *add_report(request->origin).mutable_first_token() = report;
   emit_event("first_token", *request, used_transfer ? "transfer" : "local_prefill");
+  if (const Origin& origin = request->origin; origin.connection != nullptr) {
+    offers_.add_running_request(request_id, {origin.connection->id, origin.dispatch_id},
+                                request->name, request->prompt_tokens);
+  }
   end_pending(*request, State::kRunning);
   request->expected_end =
       get_time() +
@@ -808,6 +812,7 @@ void DecodeCore::check_requests(Duration idle_time) {
 
 void DecodeCore::write_hello(proto::AgentMessage::Hello& hello) const {
   hello.set_retains_admitted_requests(true);
+  hello.set_offers_running_requests(options_.history.can_offer);
   const Memory total_memory = capacity_.get_total_memory().value_or(Memory{});
   hello.set_max_cache_tokens(total_memory.cache_tokens);
   hello.set_max_staging_bytes(total_memory.staging_bytes);

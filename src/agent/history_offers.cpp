@@ -24,6 +24,14 @@ void HistoryOffers::add_request(RequestId request_id, const proto::Dispatch& dis
       {dispatch.connection_id(), dispatch.dispatch_id()}, dispatch.request_id(), cached_tokens};
 }
 
+void HistoryOffers::add_running_request(RequestId request_id, const Requester& requester,
+                                        const std::string& name, std::size_t prompt_tokens) {
+  if (options_.can_offer &&
+      ids_by_dispatch_.try_emplace(requester.dispatch_id, request_id).first->second == request_id) {
+    requests_[request_id] = {requester, name, prompt_tokens};
+  }
+}
+
 bool HistoryOffers::add_offer_only_request(RequestId request_id, const proto::Dispatch& dispatch,
                                            std::size_t cached_tokens, bool is_open) {
   if (is_open && can_pin(cached_tokens)) add_request(request_id, dispatch, cached_tokens);
@@ -55,17 +63,20 @@ void HistoryOffers::start_offer(std::uint64_t connection_id, const proto::Histor
   Offer offer{.requester = {connection_id, message.dispatch_id()},
               .attempt = history.attempt(),
               .token_count = history.end_token() - history.begin_token()};
-  const auto entry = ids_by_dispatch_.find(message.dispatch_id());
+  const bool is_running = message.running_dispatch_id() != 0;
+  const auto entry =
+      ids_by_dispatch_.find(is_running ? message.running_dispatch_id() : message.dispatch_id());
   if (entry == ids_by_dispatch_.end()) return report_end(offer, kDeclined);
   const RequestId request_id = offer.request_id = entry->second;
   Request& request = requests_.at(request_id);
   // A second offer of one attempt would repeat the tickets of the first.
   if (std::ranges::any_of(offers_, [&](const auto& other) {
-        return other.second.request_id == request_id && other.second.attempt == offer.attempt;
+        return other.second.requester.dispatch_id == message.dispatch_id() &&
+               other.second.attempt == offer.attempt;
       })) {
     return;
   }
-  offer.name = request.name;
+  offer.name = is_running ? message.request_id() : request.name;
   emit_event("history_offer", offer);
   const bool is_cached = history.end_token() <= request.cached_tokens;
   if (!is_cached || (request.pinned_tokens == 0 && !can_pin(offer.token_count))) {
@@ -76,10 +87,10 @@ void HistoryOffers::start_offer(std::uint64_t connection_id, const proto::Histor
   offer.pinned_tokens = std::max(offer.token_count, request.pinned_tokens);
   pinned_tokens_ += offer.pinned_tokens - std::exchange(request.pinned_tokens, 0);
   const OfferId offer_id = owner_.allocate_id();
-  offers_.emplace(offer_id, std::move(offer));
+  offers_.emplace(offer_id, offer);
   commands_.add_command({.request_id = request_id,
                          .kind = Command::Kind::kOfferHistory,
-                         .handoff = decode_history(request.name, history, sources_),
+                         .handoff = decode_history(offer.name, history, sources_),
                          .offer_id = offer_id,
                          .loader_rank_count = std::clamp<std::size_t>(message.loader_rank_count(),
                                                                       1, kMaxRankCount)});
@@ -94,11 +105,10 @@ void HistoryOffers::cancel_offer(std::uint64_t dispatch_id, std::uint32_t attemp
 }
 
 void HistoryOffers::cancel_dispatch(std::uint64_t dispatch_id) {
+  cancel_offers([&](const Offer& offer) { return offer.requester.dispatch_id == dispatch_id; },
+                kCancelled);
   const auto entry = ids_by_dispatch_.find(dispatch_id);
-  if (entry == ids_by_dispatch_.end()) return;
-  const RequestId request_id = entry->second;
-  cancel_offers([&](const Offer& offer) { return offer.request_id == request_id; }, kCancelled);
-  close_request(request_id);
+  if (entry != ids_by_dispatch_.end()) close_request(entry->second);
 }
 
 void HistoryOffers::cancel_connection(std::uint64_t connection_id) {

@@ -42,6 +42,9 @@ class HistoryOffers {
   /// request of a dispatch counts.
   void add_request(RequestId request_id, const proto::Dispatch& dispatch,
                    std::size_t cached_tokens);
+  /// Lets a gateway ask for all `prompt_tokens` of a request that has had its first token.
+  void add_running_request(RequestId request_id, const Requester& requester,
+                           const std::string& name, std::size_t prompt_tokens);
   /// Returns false, and aborts the request, if it refuses it or `is_open` is false.
   [[nodiscard]] bool add_offer_only_request(RequestId request_id, const proto::Dispatch& dispatch,
                                             std::size_t cached_tokens, bool is_open);

@@ -32,6 +32,13 @@ bool has_at_most_memory_of(const Instance& instance, const Instance& other) {
          hello.max_staging_bytes() <= other.get_hello().max_staging_bytes();
 }
 
+/// `attempt` has had its first token. An agent of an earlier release gets no result.
+std::optional<RunningDispatch> describe_running_dispatch(DecodeAttempt& attempt) {
+  const Instance& instance = attempt.get_instance();
+  if (!instance.get_hello().offers_running_requests()) return std::nullopt;
+  return RunningDispatch{instance.get_id(), attempt.get_dispatch().get_id()};
+}
+
 /// Keeps `count` equal to the number of requests whose `was_counted` is true. Returns whether it
 /// has decreased.
 bool update_count(std::size_t& count, bool& was_counted, bool is_counted) {
@@ -220,6 +227,13 @@ void ClientRequest::update_attempts() {
       return fail_request(
           causes::kRepeatedCrash,
           failure_message_ + "; two instances crashed at the same point of the request");
+    }
+  }
+  placement_.running_dispatch.reset();
+  for (const auto& attempt : attempts_) {
+    // An instance that a request leaves for another reason may be faulty.
+    if (attempt->is_generating() && attempt->get_instance().get_load().is_draining()) {
+      placement_.running_dispatch = describe_running_dispatch(*attempt);
     }
   }
   RequestStatus status = get_status();
@@ -521,9 +535,9 @@ void ClientRequest::handle_first_token(DecodeAttempt& attempt,
                                                        : handoff.get_cached_token_count();
   max_cached_tokens_ = std::min(hit_count, max_cached_tokens_.value_or(hit_count));
   const CacheUsage usage{*max_cached_tokens_, report.stored_tokens()};
-  if (!has_had_first_token_ && attempt.get_instance().get_hello().can_offer_history()) {
-    context_.history_replicator.add_prompt(body_, request_id_, placement_.demand.token_count,
-                                           prefill_time_);
+  if (attempt.get_instance().get_hello().can_offer_history()) {
+    context_.history_replicator.add_prompt(scope_, prefill_time_,
+                                           describe_running_dispatch(attempt));
   }
   is_accepted_ = has_had_first_token_ = true;
   if (!body_.is_streaming()) {
@@ -870,6 +884,7 @@ void ClientRequest::finish_request(std::string_view outcome, const serving::Caus
   if (DecodeAttempt* attempt = get_newest_attempt(); attempt != nullptr && body_.is_streaming()) {
     recorder_.record_output(attempt->get_parser().count_output_tokens());
   }
+  context_.history_replicator.record_request_end(scope_);
   computed_prefix_.reset();
   attempts_.clear();
   recovery_entry_.unlink();

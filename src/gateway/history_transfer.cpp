@@ -123,6 +123,11 @@ void HistoryTransfer::request_third_source() {
   intake_estimator_ = nullptr;
   third_.emplace(context_.runtime, is_prefill ? context_.prefill_pool : context_.decode_pool,
                  source->get_id(), std::bind_front(&HistoryTransfer::handle_third_report, this));
+  is_third_running_ = request_.placement.is_running_source(*source);
+  if (is_third_running_) {
+    third_tokens_ = request_.placement.demand.token_count;
+    return;
+  }
   proto::Dispatch message;
   message.set_request_id(request_.id);
   message.set_attempt(history_.attempt());
@@ -164,7 +169,7 @@ void HistoryTransfer::handle_third_failure() {
 void HistoryTransfer::check_source(bool sends_poll) {
   if (state_ != State::kPlanning || !third_) return;
   if (third_->get_instance().has_failed()) return handle_third_failure();
-  if (sends_poll) third_->send_poll();
+  if (sends_poll && !is_third_running_) third_->send_poll();
 }
 
 void HistoryTransfer::record_intake() {
@@ -218,6 +223,11 @@ void HistoryTransfer::request_offer(Instance& source, std::uint64_t dispatch_id,
   plan.set_load_us(to_microseconds(expected_load_time_));
   proto::HistoryOffer& offer = *source.get_output().add_history_offers();
   offer.set_dispatch_id(dispatch_id);
+  if (const auto& running = request_.placement.running_dispatch;
+      running && third_ && is_third_running_) {
+    offer.set_running_dispatch_id(running->dispatch_id);
+    offer.set_request_id(request_.id);
+  }
   *offer.mutable_history() = history_;
   offer.set_loader_rank_count(loader.sources().endpoints_size());
 }

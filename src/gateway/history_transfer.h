@@ -112,6 +112,8 @@ class HistoryTransfer {
   std::optional<std::size_t> decode_tokens_;
   std::optional<std::size_t> third_tokens_;
   std::optional<Dispatch> third_;
+  /// `third_` has no request, because its instance is a `Placement::is_running_source`.
+  bool is_third_running_ = false;
   std::optional<std::size_t> handoff_begin_;
   /// The `handoff_begin_token` of the plan that was sent.
   std::size_t planned_begin_ = 0;

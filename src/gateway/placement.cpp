@@ -314,17 +314,17 @@ std::optional<Placement::Source> Placement::select_source(const Instance* loader
     const Instance& instance = *history.instance;
     history.token_count -=
         history.token_count % std::max<std::size_t>(instance.get_hello().page_tokens(), 1);
-    const bool is_own = may_be_own_decode(instance);
+    const bool has_request = may_be_own_decode(instance) || is_running_source(instance);
     if (&instance == loader || !instance.get_hello().can_offer_history() ||
         instance.get_load().lacks_lease() ||
-        (!is_own && instance.get_api_state() != ApiMonitor::State::kResponsive)) {
+        (!has_request && instance.get_api_state() != ApiMonitor::State::kResponsive)) {
       continue;
     }
     // A third instance must receive and tokenize the prompt, and takes it in after its step.
     Duration dispatch_time =
-        is_own ? Duration{}
-               : estimate_prefill_time(demand.token_count) / kTokenizationDivisor +
-                     policy::LoadCost::kMaxDelay;
+        has_request ? Duration{}
+                    : estimate_prefill_time(demand.token_count) / kTokenizationDivisor +
+                          policy::LoadCost::kMaxDelay;
     // Its link also carries the open offers, which delay this one or are delayed by it.
     dispatch_time += policy::estimate_time(
         static_cast<double>(instance.get_load().offered_tokens()),

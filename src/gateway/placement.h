@@ -3,6 +3,7 @@
 
 #include "gateway/context.h"
 #include "gateway/failure_history.h"
+#include "gateway/running_dispatch.h"
 
 namespace kvhandoff::gateway {
 
@@ -103,6 +104,11 @@ class Placement {
   /// instance, or no load pays.
   [[nodiscard]] const Instance* select_third_source(const Instance& loader,
                                                     std::size_t cached_tokens) const;
+  /// Whether `instance` has the `running_dispatch`. It then offers the prompt without a further
+  /// request, which a draining engine may reject.
+  [[nodiscard]] bool is_running_source(const Instance& instance) const {
+    return running_dispatch && running_dispatch->is_on(instance);
+  }
   [[nodiscard]] bool can_load_history(const Instance& prefill) const {
     return loads_histories && prefill.get_hello().can_load_history();
   }
@@ -139,6 +145,8 @@ class Placement {
   /// What the request asks for, or 0.
   std::size_t max_output_tokens = 0;
   std::size_t logprob_count = 0;
+  /// A request with the same prompt, which can be the source of a history load.
+  std::optional<RunningDispatch> running_dispatch;
   /// If set, both instances must have it.
   std::optional<std::string> fingerprint;
   std::vector<std::string> excluded_hosts;

@@ -55,6 +55,11 @@ def kill_holder(cluster, target):
     cluster.events.wait_for(verdict, pod=target, verdict="dead")
 
 
+def prevent_copies(cluster):
+    """A new gateway lacks the earlier prompts, so only a turn can load their histories."""
+    cluster.inject_fault("graceful_restart", "gateway/0")
+
+
 def wait_for_gauge(cluster, name, value):
     wait_until(
         lambda: cluster.get_metrics("gateway/0")[f"kvhandoff_{name}"] == value,
@@ -158,8 +163,9 @@ def test_failure_of_the_source_during_a_load_keeps_the_output(start_cluster, pau
 
 @for_each_sharding
 def test_draining_pod_offers_its_history(start_cluster, pause_monitor, sharding):
-    cluster = start_cluster(**SETTINGS | sharding)
+    cluster = start_cluster(**SETTINGS | sharding, shutdown_delay_ms=0)
     first_turn, worker = complete_first_turn(cluster, pause_monitor)
+    prevent_copies(cluster)
     other_pod = "pod/1" if first_turn.pod == "pod/0" else "pod/0"
     for target in (worker, other_pod):
         kill_holder(cluster, target)
@@ -179,8 +185,9 @@ def test_draining_pod_offers_its_history(start_cluster, pause_monitor, sharding)
 
 
 def test_draining_decode_worker_offers_its_history(start_cluster, pause_monitor):
-    cluster = start_cluster(**SETTINGS)
+    cluster = start_cluster(**SETTINGS, shutdown_delay_ms=0)
     first_turn, worker = complete_first_turn(cluster, pause_monitor)
+    prevent_copies(cluster)
     long_requests = []
 
     # A long response keeps the worker running during its drain. It shares no prefix with the

@@ -4,6 +4,7 @@ import contextlib
 import os
 import random
 import secrets
+import signal
 import sys
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -36,7 +37,7 @@ pytestmark = pytest.mark.usefixtures("seed_prompts")
 def fleet(tmp_path_factory):
     download_model()
     directory = tmp_path_factory.mktemp("histories")
-    flags = ["--block-size", str(BLOCK_TOKENS)]
+    flags = ["--block-size", str(BLOCK_TOKENS), "--shutdown-timeout=120"]
     options = FleetOptions(
         directory,
         decode_count=2,
@@ -63,12 +64,12 @@ class Conversation:
         self.start_ms = 0
         self.chunks = []
 
-    def run_turn(self, token_count=LATER_MESSAGE_TOKENS):
+    def run_turn(self, token_count=LATER_MESSAGE_TOKENS, answer_token_count=ANSWER_TOKENS):
         """Returns the response's headers."""
         text = " ".join(random.choices(WORDS, k=token_count))
         self._messages.append({"role": "user", "content": f"{text}\nTell a story about these."})
         body = {"model": MODEL, "messages": list(self._messages), "temperature": 0}
-        self._body = request_logprobs(body | {"max_tokens": ANSWER_TOKENS})
+        self._body = request_logprobs(body | {"max_tokens": answer_token_count})
         self.request_id, self.start_ms = secrets.token_hex(8), get_time_ms()
         response = self._client.chat.completions.with_raw_response.create(
             **self._body,
@@ -162,6 +163,30 @@ def test_copy_of_an_idle_history_outlasts_both_of_its_first_holders(fleet, conve
             assert conversation.run_turn()["X-KV-Path"] == "transfer"
         max_token_count = LATER_MESSAGE_TOKENS + ANSWER_TOKENS + 4 * BLOCK_TOKENS
         assert count_computed_tokens(survivors) - token_count <= max_token_count
+        conversation.assert_correct_answer(other_pod)
+
+
+def test_draining_instance_offers_the_history_of_a_running_stream(fleet, conversation, gateway_url):
+    first_request_id = conversation.request_id
+    with ThreadPoolExecutor() as executor, contextlib.ExitStack() as undo:
+        turn = executor.submit(conversation.run_turn, answer_token_count=4 * ANSWER_TOKENS)
+        wait_until(lambda: conversation.request_id != first_request_id, "the turn")
+        [output] = wait_until(lambda: conversation.list_events("first_output"), "the first token")
+        pod, decode = (conversation.find_engine(output[key]) for key in ("pod", "peer"))
+        [other_pod] = set(fleet.prefill_engines) - {pod}
+        token_count = count_computed_tokens([other_pod])
+        undo.enter_context(apply_fault(fleet, pod, "kill"))
+        wait_until(
+            lambda: fetch_metric(gateway_url, "kvhandoff_prefill_instances") == 1, "the exclusion"
+        )
+        drain_ms = get_time_ms()
+        os.kill(decode.group.pid, signal.SIGTERM)
+        undo.callback(decode.restart)
+        turn.result()
+        # The loader is a successor of the stream, or a copy.
+        [end, *_] = [e for e in fleet.read_events(drain_ms) if e["event"] == "history_load_end"]
+        assert (end["reason"], end["pod"]) == ("loaded", decode.name)
+        assert count_computed_tokens([other_pod]) - token_count < LATER_MESSAGE_TOKENS
         conversation.assert_correct_answer(other_pod)
 
 

@@ -192,7 +192,8 @@ struct Command {
     /// Pin the pages of the request's prefix hit that the history `handoff` covers, offer and
     /// publish them, and call `finish_offer` with `offer_id` when they are released. If the pages
     /// are evicted, or no staging memory is free, call it at once: never wait for memory. It can
-    /// come in any state of the request, also during a load, and once for each attempt.
+    /// come in any state of the request, also during a load, and once for each attempt. After a
+    /// decode engine's first token, it can cover the whole prompt, also during a drain.
     kOfferHistory,
     /// Cancel the offers of `offer_id`. Their pages stay pinned until they are released. It can
     /// follow `remove_request`, which causes it for the request's open offers.

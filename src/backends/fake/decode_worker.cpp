@@ -153,9 +153,10 @@ class DecodeWorker final : public serving::Role, private PrefillScheduler::Execu
     CompletionResponse response;
     /// Its X-Request-Id.
     std::string name;
-    /// Empty from the first token on.
+    /// Empty from the first token on, unless the worker offers histories.
     std::vector<std::vector<Token>> prompts;
     std::size_t prompt_tokens = 0;
+    /// The prefix hit, and from the first token on the whole prompt.
     std::size_t cached_tokens = 0;
     /// One for each whole block of `cached_tokens`, so eviction does not affect the request.
     BlockTags cached_digests;
@@ -168,6 +169,7 @@ class DecodeWorker final : public serving::Role, private PrefillScheduler::Execu
     /// Null until the request has its memory.
     std::shared_ptr<State> state{};
     std::vector<Decoder> decoders{};
+    bool has_first_token = false;
 
     /// Returns whether the response has ended.
     [[nodiscard]] bool write_step() {
@@ -245,7 +247,7 @@ class DecodeWorker final : public serving::Role, private PrefillScheduler::Execu
   }
 
   void cache_answers(Request& request) {
-    if (!prefix_cache_.is_enabled() || !request.prompts.empty()) return;
+    if (!prefix_cache_.is_enabled() || !request.has_first_token) return;
     for (std::size_t index = 0; index < request.decoders.size(); ++index) {
       request.keys[index].append_tokens(tokenize_answer(
           request.decoders[index], request.output_token_count, request.answer_format));
@@ -281,10 +283,7 @@ class DecodeWorker final : public serving::Role, private PrefillScheduler::Execu
   }
 
   [[nodiscard]] bool try_offer_history(const Request& request, const Command& command) {
-    if (!history_sender_ || request.prompts.empty() ||
-        command.handoff.end_token > request.cached_tokens) {
-      return false;
-    }
+    if (!history_sender_ || command.handoff.end_token > request.cached_tokens) return false;
     const std::vector<StatePart> parts = try_create_parts(
         model_, command.handoff, request.prompts.front(), command.loader_rank_count);
     // The agent has admitted requests for the blocks that were free.
@@ -431,15 +430,24 @@ class DecodeWorker final : public serving::Role, private PrefillScheduler::Execu
                [this, request_id, index](const BlockTags& digests) {
                  const auto entry = requests_.find(request_id);
                  if (entry == requests_.end()) return report_free_memory();
-                 entry->second.decoders.emplace_back(digests);
-                 prefix_cache_.add_prefix(entry->second.keys[index], SIZE_MAX, digests);
+                 Request& current = entry->second;
+                 current.decoders.emplace_back(digests);
+                 prefix_cache_.add_prefix(current.keys[index], SIZE_MAX, digests);
+                 if (current.prompts.size() == 1) {
+                   current.cached_tokens = current.prompt_tokens;
+                   current.cached_digests = digests;
+                   current.cached_digests.resize(model_.count_whole_blocks(current.prompt_tokens));
+                 }
                  read_next_state(request_id);
                });
   }
 
   void start_stream(RequestId request_id, Request& request) {
-    request.prompts.clear();
-    request.cached_digests = BlockTags();
+    request.has_first_token = true;
+    if (!history_sender_) {
+      request.prompts.clear();
+      request.cached_digests = BlockTags();
+    }
     report_free_memory();
     agent_.record_first_token(request_id);
     if (request.write_step()) {

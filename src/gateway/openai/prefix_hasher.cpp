@@ -189,6 +189,7 @@ struct Prefix : Position {
   std::optional<std::size_t> answer_end{};
   bool is_prefill_key = false;
   bool is_decode_key = false;
+  bool is_previous_prompt = false;
 
   [[nodiscard]] std::size_t get_covered_end() const { return answer_end.value_or(end); }
 };
@@ -223,7 +224,7 @@ void add_message_ends(std::span<const Content::Message> messages, std::vector<Pr
     const auto [position, is_answer] = messages[index];
     const bool ends_turn = index + 1 == messages.size() || (answer_end && !is_answer);
     const bool is_recorded = ends_turn && ++turn_count <= 2;
-    prefixes.push_back({position, {}, is_recorded, false});
+    prefixes.push_back({position, {}, is_recorded, false, is_recorded && turn_count == 2});
     prefixes.push_back({position, answer_end.value_or(position.end), false, is_recorded});
     answer_end = is_answer ? std::optional(answer_end.value_or(position.end)) : std::nullopt;
   }
@@ -275,6 +276,11 @@ PromptKeys hash_prefixes(const json::object& fields, std::span<const std::uint32
     keys_by_end.emplace_back(prefix.get_covered_end(), key);
     if (prefix.is_prefill_key) append_distinct_key(result.prefill_keys, key);
     if (prefix.is_decode_key) append_distinct_key(result.decode_keys, key);
+    if (prefix.is_previous_prompt) {
+      for (auto* keys : {&result.prefill_keys, &result.decode_keys}) {
+        keys->insert(keys->begin(), get_successor_key(key));
+      }
+    }
   }
   std::ranges::stable_sort(keys_by_end, {}, &std::pair<std::size_t, std::uint64_t>::first);
   for (const auto& [end, key] : keys_by_end) {

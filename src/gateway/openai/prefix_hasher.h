@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <bit>
 #include <boost/json/object.hpp>
 #include <span>
 
@@ -27,6 +28,12 @@ struct PromptKeys : policy::PromptPrefixes {
   std::vector<std::uint64_t> prefill_keys;
   std::vector<std::uint64_t> decode_keys;
 };
+
+/// The key under which the holders of a chat's next turn are recorded. `last_key` is the last of
+/// this turn's `prefill_keys`.
+[[nodiscard]] constexpr std::uint64_t get_successor_key(std::uint64_t last_key) {
+  return std::rotl(last_key, 1);
+}
 
 /// Hashes the prefixes of a request's prompt without tokenizing it. The next turn of a conversation
 /// looks up the keys that this one records, however its JSON is spaced. `token_ids` follow the

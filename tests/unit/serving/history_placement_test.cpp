@@ -1,6 +1,7 @@
 // Gateways know which instances hold the history of a conversation.
 #include <set>
 
+#include "backends/fake/tokenizer.h"
 #include "unit/serving/traffic_fixture.h"
 
 namespace kvhandoff::simulation {
@@ -223,6 +224,114 @@ TEST_F(HistoryPlacement, HistoryWithBothHoldersGetsNoCopy) {
   restart_nodes(first.get_pod() == "pod/0" ? "pod/1" : "pod/0");
   simulation_->run_for(10s);
   EXPECT_EQ(events_->count_events("history_load"), 0);
+}
+
+class PlannedRoll : public HistoryPlacement {
+ protected:
+  /// An offer-only request for this prompt would be too slow for a handover.
+  static constexpr std::size_t kPromptTokens = 10'000;
+
+  /// Returns at the first token of the conversation 1, and sets `worker_`.
+  Client& start_stream(std::uint32_t max_tokens, std::optional<Duration> timeout = {}) {
+    start_fleet();
+    Client& client = simulation_->start_request({.request_id = "stream",
+                                                 .prompt = std::vector(kPromptTokens, 1001U),
+                                                 .max_tokens = max_tokens,
+                                                 .timeout = timeout});
+    worker_ = wait_for_admission().node;
+    EXPECT_TRUE(simulation_->run_until([&] { return client.has_output(); }, 15s));
+    return client;
+  }
+  void drain_node(const std::string& target) {
+    start_fault({.kind = FaultKind::kScaleDown, .target = target});
+  }
+  /// Appends a message to the only chat, and returns its completed turn.
+  const Client& run_chat_turn(std::size_t word_count, std::size_t gateway_index) {
+    std::string text;
+    for (std::size_t index = 0; index < word_count; ++index) text += "abc ";
+    append_message("user", text);
+    Client& client =
+        simulation_->start_request({.request_id = "turn-" + std::to_string(++turn_count_),
+                                    .prompt = tokens_,
+                                    .is_chat = true,
+                                    .messages = messages_},
+                                   gateway_index);
+    expect_completion(client);
+    append_message("assistant", "xyz");
+    return client;
+  }
+
+  std::string worker_;
+
+ private:
+  void append_message(const std::string& role, const std::string& text) {
+    if (!messages_.empty()) messages_ += ',';
+    messages_ += R"({"role":")" + role + R"(","content":")" + text + R"("})";
+    model::append_role_token(role, tokens_);
+    model::append_text_tokens(text, tokens_);
+  }
+
+  std::string messages_;
+  std::vector<model::Token> tokens_;
+};
+
+TEST_F(PlannedRoll, StreamLoadsItsHistoryFromTheWorkerThatItLeaves) {
+  Client& stream = start_stream(/*max_tokens=*/100);
+  drain_node(stream.get_pod());
+  simulation_->run_for(1s);
+  drain_node(worker_);
+  expect_completion(stream);
+  EXPECT_EQ(events_->count_events("first_token"), 2);
+  const auto loads = events_->find_events("history_load_end", "loaded");
+  EXPECT_TRUE(std::ranges::any_of(
+      loads, [](const LoggedEvent& load) { return load.event.request_id == "stream"; }));
+  EXPECT_LT(stream.get_max_token_gap(), 500ms);
+}
+
+TEST_F(PlannedRoll, StreamOutlastsTheDrainOfItsPodAndThenTheCrashOfItsWorker) {
+  Client& stream = start_stream(/*max_tokens=*/200);
+  drain_node(stream.get_pod());
+  simulation_->run_for(4s);
+  restart_nodes(worker_);
+  expect_completion(stream);
+  EXPECT_EQ(events_->count_events("first_token"), 2);
+  EXPECT_LT(stream.get_max_token_gap(), 1s);
+}
+
+TEST_F(PlannedRoll, StreamThatEndsOnItsDrainingWorkerLeavesACopy) {
+  Client& stream = start_stream(/*max_tokens=*/20, /*timeout=*/35s);
+  drain_node(stream.get_pod());
+  drain_node(worker_);
+  expect_completion(stream);
+  EXPECT_EQ(events_->count_events("hedge"), 0);
+  // vLLM would reject an offer-only request now.
+  EXPECT_GE(events_->count_events("history_load_end", "loaded"), 1);
+  simulation_->run_for(5s);
+  EXPECT_LT(expect_completion(start_turn(1, kPromptTokens + 100, /*gateway_index=*/1)), 500ms);
+}
+
+TEST_F(PlannedRoll, HistoryOutlastsTheDrainOfBothHoldersRightAfterItsTurn) {
+  Client& stream = start_stream(/*max_tokens=*/2);
+  expect_completion(stream);
+  drain_node(stream.get_pod());
+  drain_node(worker_);
+  simulation_->run_for(5s);
+  EXPECT_LT(expect_completion(start_turn(1, kPromptTokens + 100, /*gateway_index=*/1)), 500ms);
+}
+
+TEST_F(PlannedRoll, OnlyTheLatestTurnOfAChatGetsACopy) {
+  start_fleet();
+  run_chat_turn(5000, /*gateway_index=*/0);
+  const Client& latest = run_chat_turn(1500, /*gateway_index=*/1);
+  simulation_->run_for(5s);
+  drain_node(latest.get_pod());
+  simulation_->run_for(5s);
+  std::set<std::string> copy_ids;
+  for (const auto& logged : events_->find_events("history_load")) {
+    if (logged.event.request_id.find("-copy-") != std::string::npos)
+      copy_ids.insert(logged.event.request_id);
+  }
+  EXPECT_EQ(copy_ids, std::set<std::string>{"turn-2-copy-1"});
 }
 
 TEST_F(HistoryPlacement, TurnLoadsItsHistoryFromADecodeInstanceWithALongQueue) {

@@ -104,6 +104,39 @@ These were not built:
 | Delay the acknowledgements of tokens | Linux delays one by 40 ms, and steps are 50 ms apart. |
 | Align the steps of all fake workers, so that they share wake-ups | Real engines are not aligned. |
 
+## Against the release
+The same pairs ran with 65e23bc and 78377971, which also has the changes of other entries.
+
+| Fleet | Cores of | 65e23bc | 78377971 |
+|---|---|---|---|
+| 1 gateway, 100 workers | Gateway | 0.54; 0.54; 0.62 | 0.46; 0.44; 0.50 |
+| | Workers | 0.57; 0.61; 0.63 | 0.51; 0.52; 0.53 |
+| 16 gateways, 7 workers | Gateways | 0.97; 1.02; 0.94 | 0.78; 0.83; 0.79 |
+| | Workers | 0.31; 0.33; 0.30 | 0.20; 0.22; 0.21 |
+
+The token gap's p99 was 76 to 91 ms with both. **In the second pair with 16 gateways, 53 of about 2,100 requests to the new code did not succeed,** and the script did not record why.
+Three repetitions had none. With a third fleet on the same CPUs, the new code refused 26 to 31% with `gateway_hold` and the release none, so we suppose that the pacing of a starved gateway refused them.
+
+The first pair had these counts, for 16,000 tokens a second:
+
+| A second | Gateway, before | After | Workers, before | After |
+|---|---|---|---|---|
+| `sendto` | 16,900 | 16,800 | 9,500 | 5,800 |
+| `recvfrom` | 6,700 | 3,100 | 2,100 | 2,100 |
+| `epoll_wait` and `epoll_ctl` | 13,000 | 7,700 | 14,100 | 13,600 |
+| All system calls | 39,400 | 31,400 | 35,700 | 31,600 |
+
+`measure_gateway.py` ran alternately with 65e23bc and ee997f42. One thread gains nothing, as expected. The CPUs of the gateway or of the engines were full, and the machine was busy.
+
+| CPUs and threads; protocol; streams; workers | A token before, us | After | Gap p99 before, ms | After |
+|---|---|---|---|---|
+| 1; HTTP; 2,000; 24 | 23.9; 21.5; 24.9 | 22.7; 24.9; 24.9 | 72; 87; 78 | **101; 98; 101** |
+| 1; multiplexed; 3,000; 24 | 13.7; 16.6; 15.7 | 15.9; 16.4; 15.6 | 91; 97; 89 | **148; 124; 98** |
+| 2; multiplexed; 2,400; 100 | 17.6; 16.2; 16.6 | 15.3; 14.6; 14.4 | 217; 126; 174 | 206; 179; 162 |
+
+**The gaps with one thread are worse, and we did not find the cause.** Three simultaneous pairs with 800 streams had 59 to 62 ms before and 65 to 69 after, at equal CPU time. In two further
+series over the commits in between, no commit was consistently worse than its predecessor. A quiet machine should repeat these runs.
+
 ## What stands in the way
 A token costs the relay threads about 18 us with its share of the turns, of which 6 are the write to the client, and 1.4 the read and the wait.
 Half of the time is in user space, and no function has a tenth of that. Most of it waits for the state of a stream, which leaves the caches between two tokens.

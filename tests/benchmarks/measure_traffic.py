@@ -111,8 +111,8 @@ def main() -> None:
             time.sleep(ramp_s)
             result = measure_window(get_roles(directory, bench.pid))
         report = json.loads((directory / "output" / "report.json").read_text())
-    keys = ("request_count", "succeeded", "wrong_output", "false_verdict_count", "fallback_count")
-    result |= {key: report[key] for key in (*keys, "peak_open_streams")}
+    keys = ("request_count", "succeeded", "refused", "failed", "wrong_output", "fallback_count")
+    result |= {key: report[key] for key in (*keys, "false_verdict_count", "peak_open_streams")}
     print(json.dumps(result | {"inter_token_p99_ms": report["inter_token_ms"]["p99"]}))
 
 

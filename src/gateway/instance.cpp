@@ -284,6 +284,8 @@ void Instance::handle_disconnect(const std::string& /*description*/) {
   api_monitor_.stop_probing();
   output_.reset();
   start_silence();
+  // It would lengthen each attempt to connect, and so delay the end of a partition.
+  uncounted_silence_ = {};
   pool_.update_selector(*this);
   // Its requests move at once, and must not go to the rest of its group.
   if (!hello_.step_group().empty() && !has_group_failed_) pool_.check_step_groups();

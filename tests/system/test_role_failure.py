@@ -97,14 +97,19 @@ def test_client_cannot_resume_on_another_model(start_cluster):
     assert second_part.error["code"] == "stream_mismatch"
 
 
-def test_partitioned_gateway_serves_again_afterwards(start_cluster):
+@pytest.mark.parametrize(("duration_ms", "loses_workers"), [(2000, False), (6000, True)])
+def test_partitioned_gateway_serves_again_afterwards(start_cluster, duration_ms, loses_workers):
+    """A gateway that no instance answers doubts its own link for the first 4 s."""
     cluster = start_cluster(gateways=2)
     cluster.start_completion(max_tokens=40).wait_for_tokens(2)
-    cluster.inject_fault("partition", "gateway/0", duration_ms=2000)
+    cluster.inject_fault("partition", "gateway/0", duration_ms=duration_ms)
 
     assert cluster.complete(gateway_index=1).path == "transfer"
-    cluster.events.wait_for("worker_lost", node="gateway/0")
+    if loses_workers:
+        cluster.events.wait_for("worker_lost", node="gateway/0")
     cluster.wait_for_transfer("pod/0")
+    if not loses_workers:
+        cluster.events.assert_absent("worker_lost")
     assert_no_verdict(cluster)
     cluster.assert_promises()
 

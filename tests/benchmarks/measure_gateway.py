@@ -8,7 +8,8 @@ twice the gateway's CPUs. docs/benchmarks.md has the figures. The cases are:
   burst:COUNT:BYTES    so many turns at once, beside 1,200 streams
   FORMAT:RATE:BYTES    like turns, without the idle gateway's CPU time. FORMAT is chat (messages
                        with escapes and UTF-8), escaped (the same in ASCII), text or ids
-  moves:COUNT:TOKENS   so many streams with such a prompt, whose decode worker is killed
+  moves:COUNT:TOKENS   so many streams with such a prompt, whose first decode worker is killed. With
+                       more than 2 workers, the streams' tokens hide the cost of the moves
 """
 
 import argparse
@@ -162,12 +163,8 @@ class Cluster:
 
 
 @contextlib.contextmanager
-def start_cluster(
-    options: argparse.Namespace, case: str, gateway_cpus: list[int]
-) -> Iterator[Cluster]:
+def start_cluster(options: argparse.Namespace, gateway_cpus: list[int]) -> Iterator[Cluster]:
     settings = SETTINGS | {"decode_workers": options.decode_workers}
-    # Frequent tokens would hide the cost of the moves.
-    settings |= {"decode_step_us": 250_000} if case.startswith("moves") else {}
     settings |= {"engine_protocol": options.engine_protocol, "port": 0}
     settings |= {"gateway_threads": options.threads} if options.threads else {}
     flags = [f"--{name.replace('_', '-')}={value}" for name, value in settings.items()]
@@ -262,7 +259,7 @@ def measure_bodies(cluster: Cluster, body_format: str, rate: int, size: int) -> 
 
 def measure_moves(cluster: Cluster, count: int, token_count: int) -> dict[str, Any]:
     """Compares the CPU time of the second after the kill with that of the second before it."""
-    bodies = create_bodies("chat", count, int(7.3 * token_count), max_tokens=40)
+    bodies = create_bodies("chat", count, int(7.3 * token_count), 10 * TOKENS_PER_SECOND)
     with ThreadPoolExecutor(count) as pool:
         futures = []
         for body in bodies:
@@ -322,7 +319,7 @@ def main() -> None:
     cpus = sorted(os.sched_getaffinity(0))
     os.sched_setaffinity(0, cpus[options.gateway_cpus :])
     for case in options.cases:
-        with start_cluster(options, case, cpus[: options.gateway_cpus]) as cluster:
+        with start_cluster(options, cpus[: options.gateway_cpus]) as cluster:
             print(json.dumps({"case": case} | measure_case(cluster, case)), flush=True)
 
 

@@ -4,6 +4,7 @@
 
 #include <random>
 
+#include "backends/fake/completion_request.h"
 #include "backends/fake/fake_model.h"
 #include "backends/fake/prefix_cache.h"
 #include "backends/fake/tokenizer.h"
@@ -55,6 +56,20 @@ void tokenize_text(benchmark::State& state) {
   state.SetBytesProcessed(state.iterations() * std::ssize(text));
 }
 
+/// The argument is the number of messages, each of which has 1,400 tokens.
+void parse_chat(benchmark::State& state) {
+  std::string content;
+  for (int index = 0; index < 1400; ++index) content += " abc";
+  std::string body = R"({"messages":[)";
+  for (std::int64_t index = 0; index < state.range(0); ++index) {
+    body.append(R"({"role":"user","content":")").append(content) += R"("},)";
+  }
+  body.back() = ']';
+  body += '}';
+  while (state.KeepRunning()) benchmark::DoNotOptimize(parse_completion_request(body));
+  state.SetBytesProcessed(state.iterations() * std::ssize(body));
+}
+
 /// What an instance does with its prefix cache for a prompt that it has cached.
 void look_up_prompt(benchmark::State& state) {
   const std::vector<Token> prompt(state.range(0), 1);
@@ -67,6 +82,7 @@ void look_up_prompt(benchmark::State& state) {
 }
 
 BENCHMARK(tokenize_text)->Args({10, 1, 9})->Args({70'000, 3, 3})->Args({70'000, 1, 9});
+BENCHMARK(parse_chat)->Arg(1)->Arg(50)->Arg(500);
 BENCHMARK(look_up_prompt)->Arg(100)->Arg(70'000);
 BENCHMARK(write_kv_blocks)->Unit(benchmark::kMillisecond);
 BENCHMARK(digest_kv_blocks)->Unit(benchmark::kMillisecond);

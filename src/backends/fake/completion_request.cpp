@@ -19,6 +19,7 @@ using http::find_field;
 using http::RequestError;
 using Tokens = std::vector<Token>;
 
+constexpr std::size_t kUsualBytesPerToken = 4;
 constexpr std::string_view kTransferPath = "kv_transfer_params.";
 constexpr std::string_view kResumedTokensParameter = "generated_token_ids";
 constexpr std::string_view kResumedCountParameter = "generated_token_count";
@@ -82,10 +83,11 @@ void check_prompt_length(std::size_t token_count, const std::string& field) {
   }
 }
 
-Tokens read_messages(const json::object& body) {
+Tokens read_messages(const json::object& body, std::size_t body_bytes) {
   const json::value* messages = find_field(body, "messages");
   if (messages == nullptr || !messages->is_array()) reject_field("messages", "must be an array");
   Tokens tokens;
+  tokens.reserve(std::min(body_bytes / kUsualBytesPerToken, kMaxPromptTokens));
   for (std::size_t index = 0; const json::value& element : messages->get_array()) {
     const std::string field = fmt::format("messages[{}]", index++);
     const json::object& message = require_object(element, field);
@@ -139,11 +141,12 @@ Tokens read_prompt(const json::value& prompt, const std::string& field) {
   return tokens;
 }
 
-std::vector<Tokens> read_prompts(const json::object& body, Tokens prompt_token_ids, bool is_chat) {
+std::vector<Tokens> read_prompts(const json::object& body, Tokens prompt_token_ids, bool is_chat,
+                                 std::size_t body_bytes) {
   std::vector<Tokens> prompts;
   const json::value* prompt = find_field(body, "prompt");
   if (is_chat) {
-    prompts.push_back(read_messages(body));
+    prompts.push_back(read_messages(body, body_bytes));
   } else if (!prompt_token_ids.empty()) {
     prompts.push_back(validate_token_ids(std::move(prompt_token_ids), "prompt"));
   } else if (prompt == nullptr) {
@@ -248,9 +251,10 @@ void read_transfer_parameters(const json::object& parameters, CompletionRequest&
 
 CompletionRequest parse_completion_request(std::string_view body,
                                            std::optional<CompletionKind> kind,
-                                           std::span<const std::string_view> model_names) {
+                                           std::span<const std::string_view> model_names,
+                                           std::size_t padding_bytes) {
   json::monotonic_resource memory;
-  http::JsonBody parsed = http::parse_json_body(body, &memory);
+  http::JsonBody parsed = http::parse_json_body(body, &memory, padding_bytes);
   const json::object& fields = parsed.fields;
   const std::string_view model = read_model(fields, model_names);
   check_unsupported_options(fields);
@@ -260,7 +264,7 @@ CompletionRequest parse_completion_request(std::string_view body,
   CompletionRequest request{
       .kind = is_chat ? CompletionKind::kChat : CompletionKind::kText,
       .model = model,
-      .prompts = read_prompts(fields, std::move(parsed.prompt_token_ids), is_chat),
+      .prompts = read_prompts(fields, std::move(parsed.prompt_token_ids), is_chat, body.size()),
       .max_tokens = read_max_tokens(fields),
       .is_streaming = read_boolean(fields, "", "stream").value_or(false),
       .includes_usage = read_include_usage(fields),

@@ -63,9 +63,10 @@ struct CompletionRequest {
 
 /// Without `kind`, a body that has `messages` is a chat request. A body without `model` is for the
 /// first of `model_names`. Throws `http::RequestError`, a std::runtime_error whose message names
-/// the offending field.
+/// the offending field. `padding_bytes` is that of `http::parse_json_body`.
 [[nodiscard]] CompletionRequest parse_completion_request(
     std::string_view body, std::optional<CompletionKind> kind = std::nullopt,
-    std::span<const std::string_view> model_names = {&kModelName, 1});
+    std::span<const std::string_view> model_names = {&kModelName, 1},
+    std::size_t padding_bytes = 0);
 
 }  // namespace kvhandoff::model

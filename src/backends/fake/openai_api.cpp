@@ -21,7 +21,8 @@ constexpr Duration kStepOverhead = std::chrono::microseconds(100);
 
 CompletionRequest read_request(const http::Request& request, CompletionKind kind,
                                const ModelOptions& model, Runtime& runtime) {
-  CompletionRequest result = parse_completion_request(request.body, kind, {&model.name, 1});
+  CompletionRequest result = parse_completion_request(
+      request.body, kind, {&model.name, 1}, request.body.capacity() - request.body.size());
   result.request_id = http::read_request_id(request, runtime);
   const std::string_view last_event_id = request.find_header(http::kLastEventIdHeader).value_or("");
   if (result.includes_event_ids || !last_event_id.empty()) {

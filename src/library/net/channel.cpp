@@ -43,6 +43,13 @@ void append_frame(const google::protobuf::MessageLite& message, std::size_t payl
       reinterpret_cast<std::uint8_t*>(&output[offset + sizeof(header)]));
 }
 
+/// The size of the header and message that start `input`. Without a whole header, that of a header.
+std::size_t count_frame_bytes(ConstBytes input) {
+  FrameHeader header{};
+  if (input.size() >= sizeof(header)) std::memcpy(&header, input.data(), sizeof(header));
+  return sizeof(header) + header.message_bytes.value();
+}
+
 template <typename Buffer>
 std::size_t sum_sizes(const std::vector<Buffer>& buffers) {
   std::size_t byte_count = 0;
@@ -166,12 +173,20 @@ bool Channel::consume_payload(std::size_t byte_count) {
 }
 
 bool Channel::parse_input(ConstBytes input) {
-  const auto observer = lifetime_.observe();
-  std::vector<std::byte> joined_input = std::exchange(partial_frame_, {});
-  if (!joined_input.empty()) {
-    joined_input.insert(joined_input.end(), input.begin(), input.end());
-    input = joined_input;
+  // Only the rest of a partial frame is copied. Its header is checked as soon as that is complete.
+  while (!partial_frame_.empty()) {
+    const std::size_t missing_bytes = count_frame_bytes(partial_frame_) - partial_frame_.size();
+    const ConstBytes part = input.first(std::min(missing_bytes, input.size()));
+    partial_frame_.insert(partial_frame_.end(), part.begin(), part.end());
+    if (part.size() < missing_bytes) return true;
+    input = input.subspan(part.size());
+    if (!parse_frames(std::exchange(partial_frame_, {}))) return false;
   }
+  return parse_frames(input);
+}
+
+bool Channel::parse_frames(ConstBytes input) {
+  const auto observer = lifetime_.observe();
   while (!input.empty()) {
     if (unread_payload_bytes_ > 0) {
       copy_buffered_payload(input);
@@ -189,7 +204,7 @@ bool Channel::parse_input(ConstBytes input) {
       reject(fmt::format("a message has {} bytes; the limit is {}", message_bytes, max_bytes));
       return false;
     }
-    const std::size_t frame_bytes = sizeof(header) + message_bytes;
+    const std::size_t frame_bytes = count_frame_bytes(input);
     if (input.size() < frame_bytes) break;
 
     const ConstBytes message = input.subspan(sizeof(header), message_bytes);
@@ -203,8 +218,9 @@ bool Channel::parse_input(ConstBytes input) {
     }
     if (observer.expired() || !stream_) return false;
   }
-  partial_frame_ = input.size() == joined_input.size() ? std::move(joined_input)
-                                                       : std::vector(input.begin(), input.end());
+  if (input.empty()) return true;
+  partial_frame_.reserve(std::min(count_frame_bytes(input), kMaxMessageReadBytes));
+  partial_frame_.assign(input.begin(), input.end());
   return true;
 }
 

@@ -114,9 +114,11 @@ class Channel {
  private:
   void read_input();
   void wait_for_input(bool is_drained);
-  /// These two return false if the channel was closed or destroyed.
+  /// These three return false if the channel was closed or destroyed.
   bool consume_payload(std::size_t byte_count);
   bool parse_input(ConstBytes input);
+  /// Requires that `partial_frame_` is empty, and stores an incomplete last frame there.
+  bool parse_frames(ConstBytes input);
   void copy_buffered_payload(ConstBytes input);
   void handle_handshake(ConstBytes message);
   /// Calls `append` with the output buffer, unless that is full.

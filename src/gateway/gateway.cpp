@@ -190,8 +190,10 @@ class FleetGateway final : public Gateway {
                       responder);
   }
 
-  /// It runs on a relay thread, and so reads only constants.
+  /// It runs on a relay thread too.
   http::Handler prepare_completion(const http::Request& request) {
+    // The queue may have filled during the upload.
+    if (http::Handler refusal = filter_completion()) return refusal;
     const auto input =
         std::make_shared<CompletionInput>(request, shared_.options, *request.relay_thread);
     input->parse_body();

@@ -42,18 +42,17 @@ bool RelayMonitor::update_entry(RequestEntry& entry, TimePoint now) {
 }
 
 bool RelayMonitor::probe_threads(TimePoint now) {
-  bool is_starved = false;
   for (Probe& probe : probes_) {
-    const Duration delay = *probe.delay;
-    probe.starvation.add_sample(delay);
-    is_starved |= probe.starvation.is_starved();
+    // So a pause gives one sample, however long it is.
+    const Duration delay = probe.delay->load();
     if (delay == Duration::max()) continue;
+    probe.starvation.add_sample(delay);
     *probe.delay = Duration::max();
     probe.start_time = now;
     probe.thread->post(
         [thread = probe.thread, result = probe.delay, now] { *result = thread->get_time() - now; });
   }
-  return is_starved;
+  return std::ranges::any_of(probes_, &net::StarvationDetector::is_starved, &Probe::starvation);
 }
 
 bool RelayMonitor::is_running(const Runtime* relay_thread, TimePoint now) const {

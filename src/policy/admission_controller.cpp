@@ -20,6 +20,9 @@ constexpr std::size_t kOverduePrefillsPerDevice = 2;
 constexpr Seconds kPeakHorizon{10};
 /// A queue that all requests pass raises the base lateness as well, so it needs a bound.
 constexpr Duration kMaxBaseLateness = std::chrono::milliseconds(750);
+/// A busy link or stolen CPU time makes some first tokens up to this late, which holding cannot
+/// shorten. See journal/throughput-limit.md.
+constexpr Duration kMaxJitter = std::chrono::milliseconds(500);
 /// About this many requests make up the mean prefill time. The limit keeps one very long prompt
 /// among short ones from raising their wait limit.
 constexpr int kPrefillSampleCount = 16;
@@ -61,6 +64,9 @@ void AdmissionController::record_first_token(TimePoint now, Duration lateness) {
   std::ranges::sort(sorted, std::greater{});
   median_lateness_ = sorted[std::min(first_token_count_, sorted.size()) / 2];
   base_lateness_ = std::min(sorted[sorted.size() * 9 / 10], kMaxBaseLateness);
+  Duration sum{};
+  for (const Duration each : sorted) sum += each <= kMaxJitter ? each : Duration{};
+  tolerated_lateness_ = std::max(base_lateness_, sum / std::ssize(sorted));
 }
 
 // The request still occupies its device, so it takes two to double the number of new requests.
@@ -90,13 +96,14 @@ bool AdmissionController::try_start_request(TimePoint now) {
 }
 
 std::size_t AdmissionController::get_overdue_limit() const {
-  return kMinOverdueLimit + estimate_overdue_count(options_.lateness_tolerance);
+  return kMinOverdueLimit +
+         estimate_overdue_count(tolerated_lateness_ + options_.lateness_tolerance);
 }
 
 // The second term is for the requests that arrive while a failed host is detected.
 std::size_t AdmissionController::get_overdue_prefill_limit(std::size_t decode_count) const {
   return kOverduePrefillsPerDevice * std::max<std::size_t>(decode_count, 1) +
-         estimate_overdue_count(4 * options_.lateness_tolerance);
+         estimate_overdue_count(base_lateness_ + 4 * options_.lateness_tolerance);
 }
 
 std::size_t AdmissionController::get_device_limit(Duration prefill_time, Duration timeout) const {
@@ -106,9 +113,8 @@ std::size_t AdmissionController::get_device_limit(Duration prefill_time, Duratio
   return std::clamp(serial_count, kMinDeviceLimit, kInitialDeviceLimit) + on_time_count_;
 }
 
-std::size_t AdmissionController::estimate_overdue_count(Duration excess_lateness) const {
-  return static_cast<std::size_t>(peak_throughput_ *
-                                  Seconds(base_lateness_ + excess_lateness).count());
+std::size_t AdmissionController::estimate_overdue_count(Duration lateness) const {
+  return static_cast<std::size_t>(peak_throughput_ * Seconds(lateness).count());
 }
 
 Duration AdmissionController::estimate_hold_time(TimePoint now, std::size_t held_count) const {

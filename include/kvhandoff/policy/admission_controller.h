@@ -12,8 +12,8 @@ struct AdmissionOptions {
   /// The longest predicted wait at which a request is admitted under sustained load. A longer mean
   /// prefill time replaces it; below a second, a proportional part of that time does.
   Duration max_queue_wait = std::chrono::seconds(1);
-  /// How far the mean lateness of first tokens may exceed that of the earliest ones before requests
-  /// are held.
+  /// How far the mean lateness of first tokens may exceed that of the earliest ones, or their
+  /// recent jitter, before requests are held.
   Duration lateness_tolerance = std::chrono::milliseconds(75);
 };
 
@@ -92,8 +92,8 @@ class AdmissionController {
     }
   };
 
-  /// At the peak throughput, if first tokens are this much later than the earliest ones.
-  [[nodiscard]] std::size_t estimate_overdue_count(Duration excess_lateness) const;
+  /// At the peak throughput, if first tokens are this late.
+  [[nodiscard]] std::size_t estimate_overdue_count(Duration lateness) const;
 
   [[nodiscard]] Duration get_max_queue_wait() const;
   [[nodiscard]] bool is_pacing(TimePoint now) const;
@@ -111,6 +111,8 @@ class AdmissionController {
   std::size_t first_token_count_ = 0;
   Duration base_lateness_{};
   Duration median_lateness_{};
+  /// The base lateness, or the mean without the long delays if that is more.
+  Duration tolerated_lateness_{};
   std::size_t on_time_count_ = 0;
   /// The seconds of recent starvation, and whether it goes on.
   Rate starvation_{std::chrono::seconds(2)};

@@ -69,6 +69,18 @@ TEST_F(Overload, StarvedRelayThreadPacesNewRequests) {
   EXPECT_EQ(count_started_requests(), 1);
 }
 
+TEST_F(Overload, OccasionalPausesOfARelayThreadPaceNothing) {
+  simulation::Process& relay_process = world_.start_process("gateway");
+  relay_threads_ = {&relay_process};
+  start_fleet(0, 1);
+  start_responses(32);
+  for (int index = 0; index < 20; ++index) {
+    world_.run_for(100ms);
+    starve_process(relay_process, 200ms, 200ms);
+  }
+  EXPECT_EQ(count_started_requests(), 10);
+}
+
 TEST_F(Overload, NewRequestsArePacedOnlyWhileMostLiveDecodeInstancesAreStarved) {
   start_fleet(0, 3);
   start_responses(32);
@@ -86,6 +98,28 @@ TEST_F(Overload, FewRunningRequestsAreNotTheCauseOfStarvation) {
   start_responses(31);
   starve_decode_instance(0);
   EXPECT_EQ(count_started_requests(), 10);
+}
+
+TEST_F(Overload, VaryingLatencyThatLoadDoesNotCauseRefusesNothing) {
+  start_fleet(0, 100);
+  // 500 requests a second. After 3 s, an eighth are on time, and the others up to 420 ms late.
+  std::multimap<int, std::size_t> call_indices_by_step;
+  for (int step = 0; step < 6000; ++step) {
+    std::size_t call_index = decode_calls_.size();
+    start_request({.token_count = 1});
+    world_.run_for(2ms);
+    for (; call_index < decode_calls_.size(); ++call_index) {
+      decode_calls_[call_index].send_report("arrived {prompt_tokens: 1}");
+      const int delay = step < 1500 ? 0 : static_cast<int>(call_index % 8) * 30;
+      call_indices_by_step.emplace(step + delay, call_index);
+    }
+    while (const auto entry = call_indices_by_step.extract(step)) {
+      EngineCall& call = decode_calls_[entry.mapped()];
+      call.send_report("first_token {}");
+      call.send_response(200);
+    }
+  }
+  EXPECT_EQ(events_.count_events("finish", "refused"), 0);
 }
 
 TEST_F(Overload, RefusalAtTheHeaderIsLikeAnyOther) {

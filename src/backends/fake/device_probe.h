@@ -1,5 +1,7 @@
 #pragma once
 
+#include <utility>
+
 #include "backends/fake/compute_device.h"
 #include "backends/fake/decode_stepper.h"
 #include "backends/fake/fake_model.h"
@@ -59,6 +61,10 @@ class DeviceProbe {
 
  private:
   static constexpr Duration kInterval = std::chrono::seconds(1);
+  /// A probe takes twice as long if a decode step interrupts it. At multiples of the steps'
+  /// interval, that would happen always or never. The golden section spreads the phases of any few
+  /// probes.
+  static constexpr Duration kPhaseShift = kDecodeStepInterval * 38 / 100;
   static constexpr Duration kMaxSampleAge = std::chrono::milliseconds(200);
   static constexpr int kMaxRepeatCount = 64;
   static constexpr std::size_t kMaxTokenCount = 128;
@@ -82,7 +88,7 @@ class DeviceProbe {
   void schedule_step(Duration delay) {
     timer_->start(delay, [this] {
       probe_if_idle();
-      schedule_step(kInterval);
+      schedule_step(kInterval + kPhaseShift);
     });
   }
 

@@ -116,3 +116,14 @@ and the maximum 8,595, 5,744 and 5,654 ms against 814, 1,166 and 772.
 - On a slow link, about 2 requests in 1,000 stay although only their last step is missing. The mean rate then seems to include bytes that arrived before the fault.
 - A trial on a slow pod still leaves after 520 ms now and then. We did not find out why.
 - A gateway counts silence in ticks, and a saturated one skips ticks. With all of `agents_pod_loss.json` on 4 CPUs, 238bf2f noticed a pause after up to 690 ms, held requests for seconds, and reached 19.5%.
+
+## Streams of a killed decode worker
+[recovery-budget.md](recovery-budget.md) found their median gap up to 57 ms longer than in 65e23bc. That did not repeat on an eighth of `decode_faults.json`, with 2 gateways and
+only the four kills, on 4 CPUs. Each gateway moved about 75 streams at a kill, against 14 at full size, so the pacing of moves should matter more here. Nothing was changed.
+
+| Median and p99 of the longest gap, ms | Seed 1 | Seed 2 | Seed 3 |
+|---|---|---|---|
+| 65e23bc | 168, 431 | 213, 411 | 203, 443 |
+| 238bf2f for seed 1, and otherwise the final code | 167, 392 | 222, 369 | 168, 395 |
+
+One stream failed in one of the old runs and in two of the new ones. The one that we read had met three of the kills, which is the limit of `max_failed_attempts`.

@@ -1,4 +1,6 @@
 // Gateways know which instances hold the history of a conversation.
+#include <gtest/gtest-spi.h>
+
 #include <set>
 
 #include "backends/fake/tokenizer.h"
@@ -317,6 +319,20 @@ TEST_F(PlannedRoll, HistoryOutlastsTheDrainOfBothHoldersRightAfterItsTurn) {
   drain_node(worker_);
   simulation_->run_for(5s);
   EXPECT_LT(expect_completion(start_turn(1, kPromptTokens + 100, /*gateway_index=*/1)), 500ms);
+}
+
+// A known issue: the test fails once that is fixed.
+TEST_F(PlannedRoll, RestartedGatewayCopiesNoIdleHistory) {
+  Client& stream = start_stream(/*max_tokens=*/2);
+  expect_completion(stream);
+  restart_nodes("gateway/0");
+  for (const std::string& holder : {stream.get_pod(), worker_}) {
+    simulation_->run_for(3s);
+    drain_node(holder);
+  }
+  simulation_->run_for(3s);
+  const Duration turn_time = expect_completion(start_turn(1, kPromptTokens + 100));
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(turn_time, 500ms), "turn_time");
 }
 
 TEST_F(PlannedRoll, OnlyTheLatestTurnOfAChatGetsACopy) {

@@ -37,4 +37,4 @@ Each cell is one run on [the reduced fleet](conversation-overload.md#method), wh
 
 ## What is left
 
-On vLLM, [one test](vllm-fault-phases.md#two-other-checks) has made a copy. On real links, a gateway copies about one history in 1.6 s, so a fast roll outruns it.
+On vLLM, [one test](vllm-fault-phases.md#two-other-checks) has made a copy. [planned-rolls.md](planned-rolls.md) has the later design, which paces the copies for each source.

@@ -69,8 +69,10 @@ By itself, pacing took agents at 130 turns/s from 86 served and none good to 60 
 | A sample at each tick while a probe waits | One pause of a relay thread counted as many. Found by reasoning: 30% of stolen time refused nothing with either version. |
 | At least 8 starts a second | That was all that the starved workers below could serve: 38% of the tokens. With 2, the same seed had 51%. |
 
-**Decode workers at 60% of their need,** the case of the recovery budget, delivered 51% and 46% of the tokens with seeds 1 and 2, from 15 s after the onset. No accepted request failed.
-The second run fell to 30% in its last 15 s, with the workers still at their CPU limit. Both had the detector of the fourth row, and the final one has not run this case.
+**Decode workers at 60% of their need,** the case of the recovery budget, **miss the target of 45% of the tokens in two seeds of three.** From 15 s after the onset, seeds 1 to 3
+delivered 46%, 37% and 26%, where the recovery budget had 58%, 46% and 14% with seeds of its own. No accepted request failed. With the detector of the fourth row and dearer bodies, seeds 1 and 2 had 51% and 46%.
+In seed 3 the workers stayed at their CPU limit with a quarter of the tokens, so fewer starts freed no time. We suppose that their steps and timers take most of it, and have no profile.
+If so, pacing lowers the throughput there without shortening any delay.
 
 ## Refusals
 

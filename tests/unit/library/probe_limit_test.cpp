@@ -71,6 +71,21 @@ TEST_F(ProbeLimit, ReportedPodIsProbedAtOnceDuringAMassAdmission) {
   EXPECT_EQ(probes[0].target.pod, "1");
 }
 
+TEST_F(ProbeLimit, SmallProbesCountOnce) {
+  start_pods(1000);
+  finish_probes({});
+  now_ += 2 * options_.idle_probe_interval;
+  for (SessionId session_id = 1; session_id <= last_session_id_; ++session_id) {
+    proto::ClientMessage::Heartbeat heartbeat;
+    heartbeat.set_incarnation(2);
+    table_.record_heartbeat(now_, session_id, heartbeat);
+  }
+  table_.check_timeouts(now_, /*has_tracker_quorum=*/true);
+  const Probes probes = take_probes();
+  EXPECT_EQ(probes.size(), 256);
+  EXPECT_THAT(probes, testing::Each(testing::Field(&TrackerActions::Probe::is_large, false)));
+}
+
 TEST_F(ProbeLimit, RepeatedFailuresDelayNoAdmission) {
   start_pods(1000);
   finish_probes({.failure = "silent", .is_silent = true});

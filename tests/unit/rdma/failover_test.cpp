@@ -1,4 +1,5 @@
 // A fault of the fabric costs no load, and is no evidence against the source.
+#include "kvhandoff/default_timeouts.h"
 #include "library/rdma/peer_table.h"
 #include "library/timeouts.h"
 #include "unit/rdma/rdma_fixture.h"
@@ -109,6 +110,31 @@ TEST_F(MockFailover, FailedWorkRequestMovesTheLoadToTcp) {
   mock_->fail_queue_pairs();
   expect_delivery(handoff, 1);
   EXPECT_EQ(events_.count_events("rdma_failover link_error"), 1);
+}
+
+// The phase of a timer could decide, so this repeats it. A pause of the test can end one load.
+TEST_F(MockFailover, FailoverIsInTimeWithTheShortestSilenceTimeout) {
+  loader_options_.silence_timeout = kMinSilenceTimeout;
+  start_nodes();
+  const auto run_handoff = [this] {
+    Handoff handoff = start_handoff(kBlockBytes, 1);
+    return handoff.result.get().fallback_reason;
+  };
+  int outage_count = 0;
+  int fallback_count = 0;
+  ASSERT_TRUE(wait_until([&] {
+    // A new loader has no back-off and no suspicion.
+    drop_packets(false);
+    stop_nodes();
+    start_nodes();
+    if (run_handoff()) return false;
+    std::this_thread::sleep_for(50ms);
+    if (get_peer().transport != Transport::kRdma) return false;
+    drop_packets(true);
+    if (run_handoff()) ++fallback_count;
+    return ++outage_count == 12;
+  }));
+  EXPECT_LE(fallback_count, 1);
 }
 
 TEST(RdmaPeerTable, RetryDelayDoublesUpToItsLimitAndIsForgottenLater) {

@@ -10,30 +10,6 @@ namespace {
 using namespace std::chrono_literals;
 using KnownIssueOfTheFabric = MockFixture;
 
-// Whether a failover is in time depends on the phase of a timer, so this repeats it.
-TEST_F(KnownIssueOfTheFabric, ShortestSilenceTimeoutEndsALoadBeforeItsFailover) {
-  loader_options_.silence_timeout = kMinSilenceTimeout;
-  start_nodes();
-  const auto run_handoff = [this] {
-    Handoff handoff = start_handoff(kBlockBytes, 1);
-    return handoff.result.get().fallback_reason;
-  };
-  const bool has_fallen_back = wait_until([&] {
-    // A new loader has no back-off and no suspicion.
-    drop_packets(false);
-    stop_nodes();
-    start_nodes();
-    if (run_handoff()) return false;
-    std::this_thread::sleep_for(50ms);
-    if (get_peer().transport != Transport::kRdma) return false;
-    drop_packets(true);
-    const auto failover_count = events_.count_events("rdma_failover no_progress");
-    return run_handoff() == FallbackReason::kSilent &&
-           events_.count_events("rdma_failover no_progress") > failover_count;
-  });
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_fallen_back), "has_fallen_back");
-}
-
 TEST_F(KnownIssueOfTheFabric, NewNodeReusesTheContextOfARemovedDevice) {
   // The devices have returned once `open_device` runs again.
   static std::atomic<bool> is_removed;

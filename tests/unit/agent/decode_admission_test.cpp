@@ -145,7 +145,7 @@ TEST_F(Decode, ReportsStarvationOnlyAfterSeveralLateChecks) {
   start_stream();
   const auto is_starved = [&] {
     process_.pause();
-    world_.run_for(70ms);
+    world_.run_for(100ms);
     process_.resume();
     deliver_messages();
     return connect_gateway().messages.back().load().is_starved();

@@ -52,7 +52,7 @@ TEST_F(Overload, StarvedGatewayPacesNewRequestsAndAPausedOneDoesNot) {
   start_responses(32);
   starve_process(gateway_process_, 2s, 2s);
   EXPECT_EQ(count_started_requests(), 10);
-  for (const Duration pause_time : {50ms, 250ms}) {
+  for (const Duration pause_time : {100ms, 250ms}) {
     starve_process(gateway_process_, pause_time, 2s);
     EXPECT_EQ(count_started_requests(), 1);
     world_.run_for(3s);

@@ -9,6 +9,19 @@ grew, and every accepted stream got its tokens in batches, 200 to 500 ms apart. 
 The one rule for the gateway's own CPU, a start in each pass of the loop, watched the I/O thread, while the relay threads were the late ones.
 And a refused body was read, parsed and hashed first.
 
+## The final thresholds
+
+**The curves below have thresholds of 8 ms for a gateway and 5 ms for an agent. The code has 25 and 12 ms,** because refusing a quarter of the turns to keep gaps near 100 ms is the worse service.
+So pacing now guards against collapse, and does not keep turns good beyond the limit. Each row has one or two runs.
+
+| Gateway; agent, ms | 16 gateways on four saturated CPUs: refused | Decode workers at 60% of their need, seed 3 | Gap at 2 to 3 times a gateway's limit, ms |
+|---|---|---|---|
+| 8; 5 | 26 to 31% | 26% of the tokens, and no failure | 72 |
+| 40; 25 | none | 14%, ending at 2%, and 4 accepted requests failed | 350 |
+| 25; 12 | no finished run | not run | not run |
+
+The last row lies between two that failed, and only the simulator's overloads have checked it.
+
 ## Method
 
 `bench` ran one gateway with two relay threads, 8 decode workers and 64 timed ranks on three CPUs. The bottleneck role had one CPU alone, of which a real-time

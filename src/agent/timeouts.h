@@ -11,7 +11,7 @@ namespace kvhandoff::timeouts {
 inline constexpr Duration kAgentCheckInterval = milliseconds(50);
 /// A decode agent is starved while most of those checks are this late. A token passes its
 /// instance's threads several times, so its gaps then approach the silence timeout.
-inline constexpr Duration kMaxAgentDelay = milliseconds(25);
+inline constexpr Duration kMaxAgentDelay = milliseconds(12);
 /// What a decode agent allows for starting a fallback: a check, and a step that is running.
 inline constexpr Duration kFallbackReactionTime = milliseconds(300);
 /// After a failed load, a decode agent prefills locally if its gateway says nothing for this long.
@@ -75,7 +75,7 @@ inline constexpr Duration kMaxCountedPause = milliseconds(250);
 
 inline constexpr Duration kGatewayTickInterval = milliseconds(25);
 /// As `kMaxAgentDelay`, for each thread of a gateway.
-inline constexpr Duration kMaxGatewayDelay = milliseconds(40);
+inline constexpr Duration kMaxGatewayDelay = milliseconds(25);
 /// A gateway asks for a request's state at this interval while the request has no first token.
 /// Polls repeat while unanswered, so that TCP repairs a lost one without a retransmission timeout.
 inline constexpr Duration kPollInterval = milliseconds(50);

@@ -245,8 +245,9 @@ bool HistoryReplicator::has_successor(const Prompt& prompt) const {
 
 bool HistoryReplicator::check_prompt(Prompt& prompt, bool has_lost_holder) {
   if (has_successor(prompt) || !update_holders(prompt)) return false;
-  const auto leaving = std::ranges::remove(prompt.holders, nullptr, &Holder::find_instance);
-  prompt.holders.erase(leaving.begin(), leaving.end());
+  const auto has_left = [](const Holder& holder) { return holder.find_instance() == nullptr; };
+  prompt.holders.erase(std::remove_if(prompt.holders.begin(), prompt.holders.end(), has_left),
+                       prompt.holders.end());
   const TimePoint now = context_.runtime.get_time();
   if (has_lost_holder) {
     prompt.remaining_copy_count = kMaxCopyCount;

@@ -32,6 +32,10 @@ twice the excess of the delay at that quantile. Only answered polls are samples,
 `CommonDelay` does the same for the time that requests need to reach their engines. It extends the timeouts of the
 intake and of API probes, for links on which polls are prompt and only bodies are late.
 
+Late answers also follow a pause of some hosts, or a partition that has ended. So the allowance does not apply to a silence
+once a poll that was sent 200 ms after the last late answer has a timely one. The samples stay, and the next late answer
+restores the allowance. See [bugs/ended-faults-delay-the-next-detection.md](bugs/ended-faults-delay-the-next-detection.md).
+
 **The trackers override both.** The silence of an instance that they report as overdue, excluded or unlisted counts in
 full. So a real fault still costs only their timeout and the link's delay.
 
@@ -114,8 +118,8 @@ found `no_pod` again because it chooses its pod when its decode instance reports
 
 - A gateway that is cut off from everything reports lost workers, and replaces its connections, 4 s later than before.
   After a shorter partition its requests survive, but wait for TCP's next retransmission.
-- For up to 2 s after late polls, and 6 s after late bodies, a fault that only this gateway can see is detected later by
-  the allowance. A hung API server is such a fault.
+- A silence that only this gateway can see is detected later by the allowance until no answer has been late for 200 ms.
+  A hung API server is detected later for up to 2 s after late polls, and 6 s after late bodies.
 - The delay is not removed. A turn needs two round trips between the gateway and its instances before its first token.
 - A link at 80% of the needed rate costs more than 20% of the turns: 33 to 41% were refused on real processes.
 - Slowness of under a third of the hosts is still their fault, and a pool on one host has only the first rule.

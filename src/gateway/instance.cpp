@@ -27,6 +27,9 @@ constexpr std::uint64_t kAbortDelayTicks =
 
 /// So much of a silence counts before the answer to a later poll must confirm the gateway's link.
 constexpr Duration kMaxUnconfirmedSilence = 3 * timeouts::kGatewayTickInterval;
+/// A common delay has ended once a poll that was sent this long after the last late answer has a
+/// timely answer.
+constexpr Duration kMinTimelyPeriod = 4 * timeouts::kPollInterval;
 
 Duration to_duration(std::uint64_t first_tick, std::uint64_t last_tick) {
   return static_cast<std::int64_t>(last_tick - std::min(first_tick, last_tick)) *
@@ -163,8 +166,9 @@ void Instance::record_answer(std::uint64_t poll_tick) {
   if (poll_tick == 0 || poll_tick > current_tick) poll_tick = silence_tick_;
   pool_.link_->answered_tick = std::max(pool_.link_->answered_tick, poll_tick);
   pool_.last_answered_id_ = id_;
-  pool_.poll_delay_.record_delay(listing_.domain.host,
-                                 to_duration(std::min(first_tick, poll_tick), current_tick));
+  const Duration delay = to_duration(std::min(first_tick, poll_tick), current_tick);
+  if (delay > timeouts::kPollInterval) pool_.link_->late_answer_tick = current_tick;
+  pool_.poll_delay_.record_delay(listing_.domain.host, delay);
 }
 
 void Instance::request_api_probe() {
@@ -322,9 +326,12 @@ bool Instance::is_silence_evidence() const {
   if (!has_hello_ || pool_.link_->instance_count == 1 ||
       uncounted_silence_ >= timeouts::kMaxPollAllowance)
     return true;
-  const Duration confirmed_time = to_duration(silence_tick_, pool_.link_->answered_tick);
+  const LinkState& link = *pool_.link_;
+  const Duration confirmed_time = to_duration(silence_tick_, link.answered_tick);
+  const bool has_delay_ended =
+      to_duration(link.late_answer_tick, link.answered_tick) >= kMinTimelyPeriod;
   return *silence_ < confirmed_time + kMaxUnconfirmedSilence &&
-         *silence_ + uncounted_silence_ >= pool_.poll_delay_.get_allowance();
+         (has_delay_ended || *silence_ + uncounted_silence_ >= pool_.poll_delay_.get_allowance());
 }
 
 void Instance::check_connection() {

@@ -18,6 +18,8 @@ struct LinkState {
   std::uint64_t answered_tick = 0;
   /// The last tick at which a poll was unanswered after `timeouts::kPollInterval`.
   std::uint64_t overdue_tick = 0;
+  /// The last tick at which an answer arrived over `timeouts::kPollInterval` after its poll.
+  std::uint64_t late_answer_tick = 0;
 };
 
 /// The instances of one role that a gateway knows, and the selector that chooses among them.

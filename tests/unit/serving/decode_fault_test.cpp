@@ -253,6 +253,20 @@ TEST_F(DecodeFault, AbortByTheEngineIsNoResult) {
   EXPECT_EQ(events_->count_events("admit"), 4);
 }
 
+TEST_F(DecodeFault, EndedPauseOfOtherWorkersDoesNotDelayTheNextDetection) {
+  start_workers(4);
+  const Clients streams = send_requests(400ms, 50ms, 20, 200);
+  simulation_->run_for(500ms);
+  start_fault({.kind = FaultKind::kPause, .target = "decode/0,decode/1", .duration = 1200ms});
+  simulation_->run_for(1500ms);
+  const std::size_t old_loss_count = events_->count_events("worker_lost");
+  start_fault(
+      {.kind = FaultKind::kPartition, .target = "gateway/0", .duration = 3s, .peer = "decode/2"});
+  simulation_->run_for(500ms);
+  EXPECT_EQ(events_->count_events("worker_lost"), old_loss_count + 1);
+  EXPECT_EQ(wait_for_requests(streams).error_count, 0);
+}
+
 TEST_F(DecodeFault, PausedGatewayMovesNoRequest) {
   start_workers(2);
   const Client& client = start_request({.max_tokens = 400, .is_streaming = false});

@@ -17,6 +17,12 @@ Every tester, reviewer and developer in these files is a language model. The *ta
 - [A chat benchmark for vLLM on CPUs](chat-benchmark.md)
 - [What an idle fleet costs](idle-cost.md)
 - [The CPU time of a turn](turn-cost.md)
+- [The large targets on a hundred machines](full-size-runs.md)
+- [What a long turn costs in the gateway](long-turn-cost.md)
+- [What a long turn costs in the engines](engine-turn-cost.md)
+- [The costs of tokens and of periodic traffic](periodic-traffic.md)
+- [Throughput beyond the limit](throughput-limit.md)
+- [The misses of the fault goodput](fault-goodput-misses.md)
 - [Conversations in the load generator](conversation-traffic.md)
 - [The fake engines' prefix cache](fake-prefix-cache.md)
 
@@ -31,6 +37,7 @@ Every tester, reviewer and developer in these files is a language model. The *ta
 - [A wrong history must change the fake model's text](fake-history-state.md)
 - [History loads inside vLLM](vllm-history-loads.md)
 - [Restoring the second copy of a history](history-copies.md)
+- [Histories in a rolling replacement](planned-rolls.md)
 - [Caches that hold only a part of the sessions](partial-caches.md)
 - [The estimate of a route on real vLLM](route-estimate.md)
 - [Ten fault kinds on real vLLM, and the phases of their delay](vllm-fault-phases.md)
@@ -38,6 +45,7 @@ Every tester, reviewer and developer in these files is a language model. The *ta
 
 ## Liveness
 
+- [A gateway behind a congested link](congested-gateways.md)
 - [Who tells whom that a pod is dead](liveness-topology.md)
 - [Fixed against adaptive timeouts](timeouts.md). Its values are **superseded** by [silence-and-death.md](silence-and-death.md).
 - [Silence quarantines a pod; only longer silence makes it dead](silence-and-death.md)

@@ -18,9 +18,13 @@ So pacing now guards against collapse, and does not keep turns good beyond the l
 |---|---|---|---|
 | 8; 5 | 26 to 31% | 26% of the tokens, and no failure | 72 |
 | 40; 25 | none | 14%, ending at 2%, and 4 accepted requests failed | 350 |
-| 25; 12 | no finished run | not run | not run |
+| 25; 12 | 0, 8, 9 and 11%; 65e23bc beside it 1 and 11%, and 73 failed | 69, 48 and 62% with seeds 1 to 3. **Seed 2 ended at 2%, and one request failed** | not run |
 
-The last row lies between two that failed, and only the simulator's overloads have checked it.
+The last row ran at a high priority beside compilers, so its CPUs were fuller than those of the first: its gap p99 was 194 to 262 ms, and the release's 493 and 1,012.
+
+**Lateness that load does not cause still starts the pacing.** A tester stopped the processes of a nearly idle fleet periodically. With the final thresholds, a gateway that is stopped
+for 30 ms of every 45 refuses nothing, nor do decode workers that are stopped for 35 of 50. At 40 of 50 for the gateway, or 70 of 100 for the workers, most new requests are refused until
+about 2 s after the end, where 238bf2f served them all. We found no signal that tells this from a full host: in both cases a thread that uses little CPU time wakes late.
 
 ## Method
 

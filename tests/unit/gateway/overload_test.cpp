@@ -1,4 +1,6 @@
 // What a gateway starts and refuses while it or its decode instances lack CPU time.
+#include <gtest/gtest-spi.h>
+
 #include "agent/timeouts.h"
 #include "unit/gateway/failover_fixture.h"
 
@@ -58,6 +60,15 @@ TEST_F(Overload, StarvedGatewayPacesNewRequestsAndAPausedOneDoesNot) {
     world_.run_for(3s);
     EXPECT_EQ(count_started_requests(), 10);
   }
+}
+
+// A known issue. The gateway starts nothing for 20 s, so its requests do not cause its delay.
+TEST_F(Overload, StolenCpuTimePacesAGatewayWithoutLoad) {
+  start_fleet(0, 1);
+  start_responses(32);
+  starve_process(gateway_process_, 100ms, 20s);
+  const std::size_t started_count = count_started_requests();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(started_count, 10), "started_count");
 }
 
 TEST_F(Overload, StarvedRelayThreadPacesNewRequests) {

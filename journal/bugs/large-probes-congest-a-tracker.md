@@ -10,6 +10,10 @@ so that this was its cause is an inference from the sizes and from the reproduct
 
 **Fix.** A large probe counts as 16. One class then has 1 MiB in flight. A mass admission takes one round trip more for each 16 sources, which a cold start on loopback does not show.
 
+**Its regression.** A tester froze the data paths of 240 pods of 256. Their failing probes then held the 16 slots, and another pod's readmission took up to 5.8 s instead of 0.8.
+So a rank whose probe has failed now passes a small one before it gets a large one, which adds one tick to its readmission. As many pods behind MTU black holes would still cause that delay.
+`FrozenPodsGetSmallProbesAndALargeOneBeforeTheirReadmission` tests it. The table below predates this change.
+
 **Tests.** `ProbeLimit` now expects 16 large probes where it expected 256. On real processes, `measure_trackers.py --pods 85 --decode-workers 266 --routers 8 --history --link-mbit-s N`
 restarts one tracker behind a limited link. The versions ran alternately, on a busy machine. These are the seconds until it was ready:
 

@@ -89,9 +89,10 @@ void PodHealthTable::start_due_probes(TimePoint now, PodRecord& pod) {
     }
     // A full queue drops large packets first, as an MTU black hole does. So a large probe waits for
     // the end of a congestion, and small ones still find a frozen data path.
+    // Few large probes can be open, so a rank that is out of service passes a small one first.
     const bool is_large =
-        rank_index == 0 &&
-        (!pod.is_leased() || (rank.is_under_suspicion && !is_network_congested(now)));
+        rank_index == 0 && (pod.is_leased() ? rank.is_under_suspicion && !is_network_congested(now)
+                                            : !rank.has_failed_probe);
     const ProbeClass probe_class = classify_probe(pod, rank);
     if (!reserve_probe(probe_class, is_large, pod)) continue;
     rank.probe_id = ++last_probe_id_;
@@ -175,7 +176,9 @@ void PodHealthTable::apply_probe_result(TimePoint now, const TrackerActions::Pro
   const bool is_conclusive = !result.is_inconclusive && isolation_.has_recent_input(now) &&
                              (!result.is_silent || rank->could_send_probe) &&
                              !(result.is_connection_broken && may_be_own_fault);
-  rank->has_passed_probe = has_passed && pod.is_complete();
+  rank->has_failed_probe = !has_passed && rank->is_reachable;
+  rank->has_passed_probe = has_passed && pod.is_complete() &&
+                           (pod.is_leased() || probe.is_large || probe.target.rank != 0);
   if (has_passed) {
     if (was_under_suspicion && probe.is_large) {
       rank->min_report_probe_time = now + timeouts::kMinLargeProbeInterval;

@@ -69,6 +69,8 @@ struct RankRecord {
   bool is_under_suspicion = false;
   /// The connection of the last probe was reset or refused.
   bool has_broken_probe = false;
+  /// The last probe failed, although an earlier one had reached the process.
+  bool has_failed_probe = false;
   /// It passed a probe since the last `PodRecord::restart_probes`.
   bool has_passed_probe = false;
   /// The process has ever passed a probe, so its advertised address works.

@@ -40,7 +40,10 @@ class ProbeLimit : public ::testing::Test {
   std::size_t finish_probes(const ProbeResult& result) {
     std::size_t probe_count = 0;
     for (Probes probes = take_probes(); !probes.empty(); probes = take_probes()) {
-      EXPECT_LE(probes.size(), kProbeLimit);
+      const auto is_large_and_limited = [](const TrackerActions::Probe& probe) {
+        return probe.is_large && probe.probe_class != ProbeClass::kUrgent;
+      };
+      EXPECT_LE(std::ranges::count_if(probes, is_large_and_limited), kProbeLimit);
       probe_count += probes.size();
       for (const auto& probe : probes) table_.record_probe(now_, probe, result);
     }
@@ -84,6 +87,35 @@ TEST_F(ProbeLimit, SmallProbesCountOnce) {
   const Probes probes = take_probes();
   EXPECT_EQ(probes.size(), 256);
   EXPECT_THAT(probes, testing::Each(testing::Field(&TrackerActions::Probe::is_large, false)));
+}
+
+TEST_F(ProbeLimit, FrozenPodsGetSmallProbesAndALargeOneBeforeTheirReadmission) {
+  constexpr std::size_t kPodCount = 200;
+  start_pods(kPodCount);
+  finish_probes({});
+  const auto advance_time = [&] {
+    now_ += 100ms;
+    for (SessionId session_id = 1; session_id <= kPodCount; ++session_id) {
+      proto::ClientMessage::Heartbeat heartbeat;
+      heartbeat.set_incarnation(2);
+      table_.record_heartbeat(now_, session_id, heartbeat);
+      table_.record_failure_report(now_, std::to_string(session_id));
+    }
+    table_.check_timeouts(now_, /*has_tracker_quorum=*/true);
+  };
+  for (int round = 0; round < 20; ++round) {
+    advance_time();
+    finish_probes({.failure = "wrong bytes"});
+  }
+  advance_time();
+  advance_time();
+  const Probes probes = take_probes();
+  ASSERT_EQ(probes.size(), kPodCount);
+  for (const auto& probe : probes) table_.record_probe(now_, probe, {});
+  EXPECT_FALSE(table_.get_pods().at("1").is_leased());
+  advance_time();
+  EXPECT_EQ(finish_probes({}), kPodCount);
+  for (const auto& [name, pod] : table_.get_pods()) ASSERT_TRUE(pod.is_leased()) << name;
 }
 
 TEST_F(ProbeLimit, RepeatedFailuresDelayNoAdmission) {

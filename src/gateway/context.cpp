@@ -5,6 +5,11 @@
 namespace kvhandoff::gateway {
 namespace {
 
+/// With this many overdue requests, the bottleneck may be the gateway's own CPU. It then starts one
+/// request in each pass of its event loop, so new work gets only the time that tokens and refusals
+/// leave. Otherwise the passes grow, and clients queue unseen in the kernel. This acts at once,
+/// while the admission controller paces only a lasting starvation.
+constexpr std::size_t kPacingOverdueCount = 16;
 /// Among similar prompts, a higher device limit comes only from an error of the estimate.
 constexpr int kPassingRatio = 2;
 
@@ -22,8 +27,16 @@ http::Response create_response_without_retry(const http::RequestError& error) {
 
 bool Context::try_start_request(const ClientRequest& request) {
   // The comparison baseline holds none.
-  return is_baseline || (!is_at_overdue_limit() && !is_at_device_limit(request) &&
-                         admission.try_start_request(runtime.get_time()));
+  if (is_baseline) return true;
+  if (is_at_overdue_limit() || is_at_device_limit(request)) return false;
+  const bool has_backlog = overdue_count >= kPacingOverdueCount;
+  if (has_backlog && has_started_in_pass) return false;
+  if (!admission.try_start_request(runtime.get_time())) return false;
+  if (has_backlog) {
+    has_started_in_pass = true;
+    schedule_release();
+  }
+  return true;
 }
 
 bool Context::is_at_device_limit(const ClientRequest& request) const {
@@ -60,7 +73,7 @@ Duration Context::estimate_hold_time(TimePoint now) const {
 void Context::schedule_release() {
   if (std::exchange(is_release_scheduled, true)) return;
   release_timer->start({}, [this] {
-    is_release_scheduled = false;
+    is_release_scheduled = has_started_in_pass = false;
     while (ClientRequest* request = find_next_held_request()) {
       if (!try_start_request(*request)) break;
       request->release_hold();

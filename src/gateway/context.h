@@ -136,6 +136,7 @@ struct Context {
   std::size_t overdue_prefill_count = 0;
   std::unique_ptr<Timer> release_timer = runtime.create_timer();
   bool is_release_scheduled = false;
+  bool has_started_in_pass = false;
   /// The events that a request is about to write. One buffer for all stays in the CPU's cache.
   std::string events{};
 };

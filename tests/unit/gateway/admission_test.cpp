@@ -88,6 +88,34 @@ TEST_F(Arrival, HeldRequestStartsWithoutWaitingForATick) {
   EXPECT_EQ(decode_calls_.size(), started_count + 1);
 }
 
+TEST_F(Arrival, OtherTasksRunBetweenStartsWhileManyRequestsAreOverdue) {
+  // The starts since the last task that a start posted, and their maximum.
+  const auto start_count = std::make_shared<int>();
+  const auto max_start_count = std::make_shared<int>();
+  options_.on_event = [=, this](const auto& event) {
+    if (event.name != "dispatch") return;
+    *max_start_count = std::max(*max_start_count, ++*start_count);
+    gateway_process_.post([start_count] { *start_count = 0; });
+  };
+  start_fleet(0, 8);
+  for (int index = 0; index < 40; ++index) {
+    start_request({.token_count = 1});
+    get_decode_call().send_report("arrived {prompt_tokens: 1}");
+  }
+  world_.run_for(100ms);
+  for (int index = 0; index < 8; ++index) start_request({.token_count = 1});
+  ASSERT_EQ(decode_calls_.size(), 40);
+  *max_start_count = 0;
+  gateway_process_.pause();
+  exchanges_.erase(exchanges_.begin(), exchanges_.begin() + 20);
+  world_.run_for(1ms);
+  gateway_process_.resume();
+  world_.run_for(1ms);
+  EXPECT_EQ(decode_calls_.size(), 48);
+  // A start schedules the next one before it emits its event.
+  EXPECT_LE(*max_start_count, 2);
+}
+
 TEST_F(Arrival, HeldRequestIsRefusedIfFirstTokensAreTooLateForItsTimeout) {
   start_fleet(0, 1);
   exceed_overdue_limit();

@@ -218,6 +218,12 @@ bool Handoff::try_leave_prefill(SkipReason reason, bool is_silent) {
     best.service_time = std::min(best.service_time, other->service_time);
     best.wait += prefill_->eviction_time;
   }
+  // One late step raises an instance's estimate by up to a quarter, which is no reason to leave it.
+  if (other && was_urgent &&
+      std::max(other->cached_share, other->history_share) <= best.cached_share) {
+    best.service_time =
+        std::clamp(other->service_time, best.service_time * 4 / 5, best.service_time);
+  }
   // An urgent request counts only its own time. A rescue may also use the reserve of its decode
   // instance.
   if (other && other->get_total_time() + other->eviction_time +

@@ -36,6 +36,18 @@ TEST_F(SecondPrefill, StaysForAShortWait) {
   EXPECT_EQ(prefill_calls_.size(), 2);
 }
 
+TEST_F(SecondPrefill, StaysOnAnIdleInstanceAfterOneLateStep) {
+  start_second_attempt(3);
+  report_arrival(get_prefill_call(), {}, 1250ms);
+  EXPECT_EQ(prefill_calls_.size(), 2);
+}
+
+TEST_F(SecondPrefill, LeavesAnIdleInstanceThatIsMuchSlower) {
+  start_second_attempt(3);
+  report_arrival(get_prefill_call(), {}, 1500ms);
+  EXPECT_EQ(prefill_calls_.size(), 3);
+}
+
 TEST_F(SecondPrefill, LeavesTheOnlyQueueForLocalPrefill) {
   start_second_attempt(2, /*local_time=*/1s);
   report_arrival(get_prefill_call(), 2s);

@@ -17,6 +17,7 @@ from support.waiting import get_time_ms, sleep_until, wait_until
 
 RANK_COUNT = 8
 IN_FLIGHT_COUNT = 400
+MAX_BURST_COUNT = 4
 STORM_SETTINGS = {
     "pods": 1,
     "ranks_per_pod": RANK_COUNT,
@@ -25,6 +26,30 @@ STORM_SETTINGS = {
     "prefill_us_per_token": 20,
     "max_queue_wait_ms": 60_000,
 }
+
+
+def try_accumulate_transfers(cluster, token_count):
+    """Sends a burst. Returns True once enough transfers are in flight, or False after its end."""
+    # They arrive at once, because a busy test process sends barely faster than that.
+    burst = [
+        cluster.start_completion(token_count, timeout_ms=120_000, withholds_last_byte=True)
+        for _ in range(IN_FLIGHT_COUNT + 160)
+    ]
+    for completion in burst:
+        completion.send_last_byte()
+
+    def is_complete():
+        return all(completion.is_complete for completion in burst)
+
+    def has_enough_transfers():
+        open_transfers = cluster.events.find_written_open_transfers(get_time_ms())
+        return len(open_transfers) >= IN_FLIGHT_COUNT + 20
+
+    wait_until(
+        lambda: has_enough_transfers() or is_complete(),
+        f"more than {IN_FLIGHT_COUNT} transfers in flight, or the end of the burst",
+    )
+    return not is_complete()
 
 
 def kill_rank_zero_under_load(cluster):
@@ -38,19 +63,8 @@ def kill_rank_zero_under_load(cluster):
     # A gateway queues deeply on the ranks only after it has seen them work in parallel.
     for completion in [cluster.start_completion(token_count) for _ in range(4 * RANK_COUNT)]:
         completion.wait_for_end()
-    # They arrive at once, because a busy test process sends barely faster than that.
-    burst = [
-        cluster.start_completion(token_count, timeout_ms=120_000, withholds_last_byte=True)
-        for _ in range(IN_FLIGHT_COUNT + 160)
-    ]
-    for completion in burst:
-        completion.send_last_byte()
-    wait_until(
-        lambda: (
-            len(cluster.events.find_written_open_transfers(get_time_ms())) >= IN_FLIGHT_COUNT + 20
-        ),
-        f"more than {IN_FLIGHT_COUNT} transfers in flight",
-    )
+    # A gateway holds the rest of a burst once its first requests are overdue, as on a busy CPU.
+    assert any(try_accumulate_transfers(cluster, token_count) for _ in range(MAX_BURST_COUNT))
     siblings = [f"pod/0/rank/{rank}" for rank in range(1, RANK_COUNT)]
     fault_ms = cluster.send_signal("SIGSTOP", "pod/0/supervisor", *siblings)
     cluster.send_signal("SIGKILL", "pod/0/rank/0")

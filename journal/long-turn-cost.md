@@ -77,6 +77,7 @@ directions. The longest stream took 5.9 and 6.4 s with workers of 65e23bc, and 4
 Over seeds 100 to 199, refusals fell from 6,461 to 1,846. With [pacing under starvation](throughput-limit.md), seed 119 passes 16 of 16. The scenario's workers keep their speed, so they are now less busy than its 40 to 60%.
 With workers slowed to that utilization again, a body takes one up to 300 ms. Seeds 1 to 20 then pass, but **seed 119 fails in 13 of 16 runs,** 9 of them with a failed request that could have stayed on its worker.
 We suspect the recovery budget, which counts attempts and not bytes: without pacing, two full budgets sent 70 bodies to three starved workers within 0.5 s.
+[Later changes of the pacing](bugs/weakened-overload-scenario.md) ended those failures, and the scenario has its utilization again.
 
 ## Results
 

@@ -12,9 +12,8 @@ using namespace std::chrono_literals;
 constexpr Duration kDisturbanceStart = 10s;
 constexpr Duration kRecoveryTime = 10s;
 constexpr Duration kMeasuredTime = 5s;
-/// Sets the speed of the workers. A body has about 7 bytes for each token, so it takes half of
-/// this.
-constexpr std::size_t kBytesPerPromptToken = 15;
+/// What a worker reads and writes for each token, mostly in the body. It sets the workers' speed.
+constexpr std::size_t kBytesPerPromptToken = 8;
 constexpr std::size_t kBytesPerOutputToken = 250;
 
 void add_requests(Random& random, Scenario& scenario, Duration begin, Duration end,

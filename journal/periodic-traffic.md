@@ -134,9 +134,8 @@ The first pair had these counts, for 16,000 tokens a second:
 | 1; multiplexed; 3,000; 24 | 13.7; 16.6; 15.7 | 15.9; 16.4; 15.6 | 91; 97; 89 | **148; 124; 98** |
 | 2; multiplexed; 2,400; 100 | 17.6; 16.2; 16.6 | 15.3; 14.6; 14.4 | 217; 126; 174 | 206; 179; 162 |
 
-**The gaps with one thread are worse, and we did not find the cause.** Three simultaneous pairs with 800 streams had 59 to 62 ms before and 65 to 69 after, at equal CPU time. In two further
+**The gaps with one thread were worse, and these runs did not show [the cause](bugs/burst-of-starts-delays-tokens.md).** Three simultaneous pairs with 800 streams had 59 to 62 ms before and 65 to 69 after, at equal CPU time. In two further
 series over the commits in between, no commit was consistently worse than its predecessor. The move of connections is not the cause: with it alone, 450 streams had 59 to 61 ms, beside 60 to 63 for 238bf2f and for the release (three simultaneous runs).
-A quiet machine should repeat these runs.
 
 ## What stands in the way
 A token costs the relay threads about 18 us with its share of the turns, of which 6 are the write to the client, and 1.4 the read and the wait.

@@ -71,7 +71,7 @@ Prefill devices as the bottleneck needed no change. These runs are of 65e23bc, w
 
 Each thread of a gateway, and each decode agent, measures how late its periodic task runs. It is *starved* while most samples are over 8 ms late, or 5 ms for an agent, which reports it in `Load`.
 After about 0.6 s in which a gateway or over half of the decode instances were starved, the gateway paces its starts: at half of its throughput while that lasts, and at 1.5 times in between.
-The excess is held, and the existing limit on the hold time refuses it. A gateway with under 32 running requests paces nothing. This replaces the start in each pass.
+The excess is held, and the existing limit on the hold time refuses it. A gateway with under 32 running requests paces nothing. The start in each pass was removed, and later [restored](bugs/burst-of-starts-delays-tokens.md).
 
 By itself, pacing took agents at 130 turns/s from 86 served and none good to 60 and 44. Chat at 360 had 333 and none without it, with gaps of 497 ms, against the table's 108 with another seed.
 

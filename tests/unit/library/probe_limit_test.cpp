@@ -44,6 +44,10 @@ class ProbeLimit : public ::testing::Test {
         return probe.is_large && probe.probe_class != ProbeClass::kUrgent;
       };
       EXPECT_LE(std::ranges::count_if(probes, is_large_and_limited), kProbeLimit);
+      for (const ProbeClass probe_class : {ProbeClass::kRoutine, ProbeClass::kDoubtful}) {
+        EXPECT_LE(std::ranges::count(probes, probe_class, &TrackerActions::Probe::probe_class),
+                  256);
+      }
       probe_count += probes.size();
       for (const auto& probe : probes) table_.record_probe(now_, probe, result);
     }
@@ -90,7 +94,7 @@ TEST_F(ProbeLimit, SmallProbesCountOnce) {
 }
 
 TEST_F(ProbeLimit, FrozenPodsGetSmallProbesAndALargeOneBeforeTheirReadmission) {
-  constexpr std::size_t kPodCount = 200;
+  constexpr std::size_t kPodCount = 300;
   start_pods(kPodCount);
   finish_probes({});
   const auto advance_time = [&] {
@@ -110,11 +114,13 @@ TEST_F(ProbeLimit, FrozenPodsGetSmallProbesAndALargeOneBeforeTheirReadmission) {
   advance_time();
   advance_time();
   const Probes probes = take_probes();
-  ASSERT_EQ(probes.size(), kPodCount);
+  ASSERT_EQ(probes.size(), 256);
   for (const auto& probe : probes) table_.record_probe(now_, probe, {});
   EXPECT_FALSE(table_.get_pods().at("1").is_leased());
   advance_time();
-  EXPECT_EQ(finish_probes({}), kPodCount);
+  finish_probes({});
+  advance_time();
+  finish_probes({});
   for (const auto& [name, pod] : table_.get_pods()) ASSERT_TRUE(pod.is_leased()) << name;
 }
 

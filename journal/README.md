@@ -18,6 +18,7 @@ Every tester, reviewer and developer in these files is a language model. The *ta
 - [What an idle fleet costs](idle-cost.md)
 - [The CPU time of a turn](turn-cost.md)
 - [The large targets on a hundred machines](full-size-runs.md)
+- [The cheaper turn against the release](speed-comparison.md)
 - [What a long turn costs in the gateway](long-turn-cost.md)
 - [What a long turn costs in the engines](engine-turn-cost.md)
 - [The costs of tokens and of periodic traffic](periodic-traffic.md)

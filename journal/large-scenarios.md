@@ -1,5 +1,7 @@
 # The large targets
 
+Its runs on several machines are **superseded** by [full-size-runs.md](full-size-runs.md).
+
 ## Problem
 Two targets exceed the original 64 pods: 256 pods with 100,000 chat streams at 3,000 turns/s, and 128 pods with 30,000 streams of long sessions.
 `large_chat.json` and `large_agents.json` state them, and neither fits on one machine. 30,000 streams took about 20 of 32 cores, and 3,000 turns/s on 2,848

@@ -26,4 +26,6 @@ if(KVHANDOFF_BUILD_CLUSTER)
   set_tests_properties(simulation_seeds simulation_failover_seeds simulation_history_seeds
                        simulation_group_seeds simulation_thread_seeds simulation_batch_seeds
                        simulation_overload_seeds PROPERTIES PROCESSORS 2)
+  # The longest tests start first.
+  set_tests_properties(simulation_seeds simulation_history_seeds PROPERTIES COST 1000)
 endif()
